@@ -5,6 +5,9 @@ import hashlib
 import sys
 import time
 
+from loom_mesh.node.learner_setup import MAX_LEARNER_THREAD_COUNT
+from loom_mesh.node.machine_limits import count_usable_cores
+
 from loom_mesh.exact.backends import DEVICES, select_backend
 from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
@@ -12,8 +15,6 @@ from loom_mesh.learning.interface import Task, WeightedSlice
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
-from loom_mesh.node.learner_setup import MAX_LEARNER_THREAD_COUNT
-from loom_mesh.node.machine_limits import count_usable_cores
 
 PARAMETERS_PER_PAYLOAD_BYTE = 256
 SLICE_COUNT = 4

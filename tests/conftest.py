@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.merges import recompute_slice
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
@@ -42,7 +43,6 @@ from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
+TOP_LEVEL_NAMES = {"__version__", "PROTOCOL_VERSION", "errors"}
 IO_MODULES = {"asyncio", "os", "socket", "sqlite3", "subprocess", "time"}
 
 
@@ -19,7 +20,7 @@ def list_imported_names(path):
         elif isinstance(node, ast.ImportFrom):
             assert node.level == 0, f"{path} has a relative import"
             names |= {node.module, *(f"{node.module}.{alias.name}" for alias in node.names)}
-    return names - {"loom_mesh.__version__", "loom_mesh.PROTOCOL_VERSION"}
+    return names
 
 
 def get_package(module):
@@ -41,7 +42,7 @@ def test_packages_import_only_from_lower_rows_of_the_table(imports):
         (module, name)
         for module, names in imports.items()
         for name in names
-        if name.startswith("loom_mesh.") and get_package(name) != get_package(module)
+        if name.startswith("loom_mesh.") and get_package(name) not in (get_package(module), *TOP_LEVEL_NAMES)
         if rows[get_package(name)] <= rows[get_package(module)]
     ]
     assert violations == []

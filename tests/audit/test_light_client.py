@@ -94,12 +94,12 @@ def test_reads_grow_with_the_replacements_of_the_registry_and_not_with_the_chain
 def test_slow_verification_logs_its_progress(chain, monkeypatch, caplog):
     LightClient(chain.archive).read_state(2)
     assert not caplog.messages
-    monkeypatch.setattr("loom_mesh.audit.progress.LOG_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("loom_mesh.stored_runs.progress.LOG_INTERVAL_SECONDS", 0)
     LightClient(chain.archive).read_state(2)
     assert "up to epoch 1 of 2" in caplog.text and "--trusted-checkpoint" in caplog.text
 
 
 def test_slow_verify_command_logs_both_passes_without_a_terminal(chain, monkeypatch, caplog):
-    monkeypatch.setattr("loom_mesh.audit.progress.LOG_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("loom_mesh.stored_runs.progress.LOG_INTERVAL_SECONDS", 0)
     assert main(["verify", "--device", "numpy", "--workers", "1", str(chain.directory.path)]) == 0
     assert "deltas up to epoch 3 of 7" in caplog.text and "replayed up to epoch 3 of 7" in caplog.text

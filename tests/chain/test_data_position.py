@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.records import ChangeTraining
 from loom_mesh.learning.data.config import DataConfig, MixtureComponent
@@ -14,7 +15,6 @@ from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.data.sampling import permute_index
 from loom_mesh.learning.data.shards import ShardDataset
 from loom_mesh.migration.successor import inherit_current_run, replace_config
-from loom_mesh.node.learner_setup import create_learner
 from tests.chain.test_steering import create_steering
 
 

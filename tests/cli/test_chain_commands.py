@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli import steer
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.node.key_file import create_key_file
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.disk import DATABASE_NAME
 
 

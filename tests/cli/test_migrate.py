@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, Steering, list_part_digests
@@ -26,7 +27,6 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import Archive
 

@@ -20,6 +20,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import create_member
 from loom_mesh.chain.records import hash_public_key
@@ -30,14 +31,13 @@ from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.numpy_backend import NumpyBackend
-from loom_mesh.migration import released_run
-from loom_mesh.migration.records import Attendance, LedgerEntry
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.interface import VOTE_LOG_KEY
+from loom_mesh.stored_runs.genesis_2 import released_run
+from loom_mesh.stored_runs.genesis_2.records import Attendance, LedgerEntry
 
 ALL_RUNS = pytest.mark.parametrize("directory", ["direct_exchange", "gossip_rounds", "one_group"], indirect=True)
 

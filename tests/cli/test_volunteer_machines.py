@@ -16,7 +16,7 @@ from loom_mesh.cli.files import read_json
 from loom_mesh.cli.main import expand_wildcards
 from loom_mesh.cli.node_files import PeerList, RunFiles, store_run_files
 from loom_mesh.cli.status import list_refusal_ranges
-from loom_mesh.node import machine_limits
+from loom_mesh.exact import machine_limits
 from loom_mesh.node.data_directory import RuntimeInfo
 
 requires_linux = pytest.mark.skipif(sys.platform != "linux", reason="requires Linux")
@@ -127,7 +127,7 @@ def test_limits_of_the_container_count(tmp_path, monkeypatch, membership, files)
 def test_memory_limit_of_the_process_counts(resource_name):
     program = f"""
 import resource
-from loom_mesh.node.machine_limits import measure_available_memory_bytes
+from loom_mesh.exact.machine_limits import measure_available_memory_bytes
 resource.setrlimit(resource.{resource_name}, (200_000_000, 200_000_000))
 print(measure_available_memory_bytes())
 """

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
@@ -15,7 +16,6 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.node import steering_inputs
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.simulation import run_simulation
 

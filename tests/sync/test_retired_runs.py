@@ -11,12 +11,14 @@ from msgspec.structs import replace
 from loom_mesh.chain.genesis import Predecessor, create_genesis
 from loom_mesh.chain.records import ExpiredAccount, Profile, hash_public_key
 from loom_mesh.cli.sources import open_any_source, open_stored_run
-from loom_mesh.migration import records, released_archive
+from loom_mesh.migration import released_archive
 from loom_mesh.migration.released_archive import ReleasedArchive
-from loom_mesh.migration.released_run import ReleasedReplayer
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.stored_runs.genesis_2 import records
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer
+from loom_mesh.stored_runs.interface import ReplayOptions
 from loom_mesh.sync.history import released_ledger, run_summary
 from loom_mesh.sync.history.handover import Handover
 from loom_mesh.sync.history.pieces import PieceKey
@@ -201,7 +203,7 @@ def test_run_of_genesis_version_2_is_handed_over_and_served(
     chain = create_stored_chain()
     chain.archive.rules, chain.find_retired_run = simulation.rules, lambda _: holders[0]
     with open_any_source(start_api(chain), archive.released_genesis.run_id.hex()) as run:
-        *_, last = ReleasedReplayer(run, None, "numpy").replay_epochs(run.read_latest_epoch())
+        *_, last = ReleasedReplayer(run, ReplayOptions(device="numpy")).replay_epochs(run.read_latest_epoch())
     assert last.block_hash == archive.last_hash
 
 

@@ -1,36 +1,23 @@
 """Links the weights of an exported model to a block, without the optimizer state that `weights_root` also covers."""
 
 from collections.abc import Iterator, Mapping
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
-from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import NDArray
 
 from loom_mesh.audit.light_client import LedgerSource, LightClient
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Index
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import Buffer, build_index_over_digests, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes
 from loom_mesh.exact.interface import FloatArray
 from loom_mesh.learning.checkpoint import CheckpointCodec, list_tensor_types
-from loom_mesh.learning.data.tokenizer_proof import TokenizerProof
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.matrices import list_matrices
+from loom_mesh.stored_runs.interface import ExportCertificate
 
 CERTIFICATE_FILE_NAME = "certificate.json"
-
-
-class ExportCertificate(Struct, frozen=True, forbid_unknown_fields=True):
-    run_id: str
-    epoch: Index
-    hash: str
-    units: bytes  # The grid of each row of the weights, as float32.
-    # Per chunk of the checkpoint: its digest if it holds no weights, and otherwise its other bytes.
-    remainders: tuple[bytes, ...]
-    version: Literal[1] = 1
-    tokenizer_proof: TokenizerProof | UnsetType = UNSET  # Of a run on shards. Release 0.2.0 wrote none.
 
 
 def read_certified_hashes(source: LedgerSource, epoch: int) -> tuple[bytes, bytes]:

@@ -1,8 +1,8 @@
 """Reads a chain from an untrusted source, checking certificates and weights roots. Nothing is replayed here."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
-from typing import Protocol, TypeAlias
+from collections.abc import Iterator
+from typing import Protocol
 
 from loom_mesh.audit.delta_restorer import DeltaRestorer
 from loom_mesh.audit.light_client import LedgerSource, LightClient
@@ -12,9 +12,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.storage.archive import Archive
-
-# Receives a description and the epochs to process, and yields those epochs.
-ProgressTracker: TypeAlias = Callable[[str, range], Iterable[int]]
+from loom_mesh.stored_runs.interface import ProgressTracker
 
 
 class ChainSource(LedgerSource, Protocol):

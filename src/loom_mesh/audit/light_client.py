@@ -2,13 +2,14 @@
 
 from typing import NamedTuple, NoReturn, Protocol
 
-from loom_mesh.audit.progress import ProgressLog
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import Block, LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.mountain_range import find_leaf
+from loom_mesh.errors import ForkError
+from loom_mesh.stored_runs.progress import ProgressLog
 
 _PROGRESS_MESSAGE = (
     "verified up to epoch %d of %d; a node may first have to fetch old epochs from its peers, "
@@ -29,10 +30,6 @@ class LedgerSource(Protocol):
 
     def read_history_path(self, epoch: int) -> list[bytes]:
         """Return the inner nodes of the mountain range above the hash of `epoch`."""
-
-
-class ForkError(ChainError):
-    """Quorums have certified two histories."""
 
 
 class VerifiedEpoch(NamedTuple):

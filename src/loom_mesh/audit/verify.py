@@ -12,14 +12,12 @@ from typing import NamedTuple
 
 from loom_mesh.audit.ledger import (
     ChainSource,
-    ProgressTracker,
     iterate_checkpoints,
     iterate_ledger,
     load_verified_state,
     load_verified_tip,
 )
 from loom_mesh.audit.merges import recompute_part
-from loom_mesh.audit.progress import ProgressLog
 from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
 from loom_mesh.chain.bitmaps import decode_mask
@@ -33,6 +31,8 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.interface import ProgressTracker
+from loom_mesh.stored_runs.progress import ProgressLog
 
 
 class Failure(NamedTuple):

@@ -51,18 +51,8 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.errors import ChainError as ChainError
 from loom_mesh.learning.interface import Checkpoint, Learner
-
-
-class ChainError(ValueError):
-    """A record of the chain is invalid or missing."""
-
-    def __init__(self, epoch: int, reason: str) -> None:
-        super().__init__(epoch, reason)
-        self.epoch, self.reason = epoch, reason
-
-    def __str__(self) -> str:
-        return f"epoch {self.epoch}: {self.reason}"
 
 
 def hash_body(body: Body) -> bytes:

@@ -21,10 +21,10 @@ from loom_mesh.cli.sources import open_any_source, open_stored_run, select_epoch
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.urls import is_url, redact_url
-from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.network.interface import Address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 
 MAX_TICKET_PEER_COUNT = 64
 TICKET_SUFFIX = ".ticket.json"

@@ -16,7 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     check_platform()
-    from loom_mesh.node.machine_limits import count_usable_cores
+    from loom_mesh.exact.machine_limits import count_usable_cores
     from loom_mesh.testbed.cluster.demo import DemoProgress, create_demo_scenario
     from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 

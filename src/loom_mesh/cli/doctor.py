@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from loom_mesh import __version__
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.cli import resources
@@ -35,6 +36,7 @@ from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_add
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
+from loom_mesh.exact.machine_limits import measure_available_memory_bytes
 from loom_mesh.filesystem.directories import measure_free_disk_bytes
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
@@ -46,8 +48,6 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.known_mesh import read_known_mesh
-from loom_mesh.node.learner_setup import create_learner
-from loom_mesh.node.machine_limits import measure_available_memory_bytes
 
 SPEED_TEST_SECONDS = 3.0
 MAX_POLLED_PEER_COUNT = 32  # Above the count in known-mesh.json, all of which may have left.

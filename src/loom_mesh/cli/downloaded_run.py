@@ -7,13 +7,13 @@ import msgspec
 
 from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import Archive, find_latest_epoch
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 from loom_mesh.sync.history.run_summary import create_summary, read_summary, verify_released_summary, verify_summary
 
 

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from loom_mesh.api.client import RemoteArchive
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, create_export_certificate, read_certified_hashes
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.ledger import ChainSource, load_verified_tip
+from loom_mesh.audit.run_readers import create_run_reader
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
@@ -24,8 +26,9 @@ from loom_mesh.learning.data.tokenizer_proof import create_tokenizer_proof
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file, write_model_files
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.weights import view_weights
-from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
-from loom_mesh.node.learner_setup import create_learner
+from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer, ReleasedRun
+from loom_mesh.stored_runs.interface import ReplayOptions
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -38,7 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     with open_untrusted_source(arguments) as source, create_output_directory(arguments.output_directory) as directory:
         genesis = source.genesis if isinstance(source, ReleasedRun) else source.rules.genesis
-        config, certificate = genesis.config, None
+        config, certificate = create_run_reader(genesis, MemoryStore()).header, None
         tokenizer = load_tokenizer_definition(config.data, config.model.vocabulary_size, arguments.training_data)
         tokenizer_proof = create_tokenizer_proof(config.data, arguments.training_data) or UNSET
         # It outlasts a failure, under the lock of `directory`.
@@ -49,7 +52,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         epoch = _select_export_epoch(source, arguments, download_directory)
         if isinstance(source, ReleasedRun):
             checkpoint_hash = source.load_ledger(epoch).block_hash.hex()
-            weights = ReleasedReplayer(source, arguments.training_data, arguments.device).load_weights(epoch)
+            weights = ReleasedReplayer(source, ReplayOptions(arguments.training_data, arguments.device)).load_weights(
+                epoch
+            )
         else:
             checkpoint, checkpoint_hash = _load_checkpoint(source, arguments, epoch, download_directory)
             weights = view_weights(config.model, checkpoint.tensors)

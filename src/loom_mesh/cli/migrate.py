@@ -12,6 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.ledger import load_verified_state
 from loom_mesh.chain.checkpoints import Tip, compute_weights_root
 from loom_mesh.chain.genesis import Genesis, Predecessor
@@ -31,17 +32,16 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
-from loom_mesh.migration import records
-from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import FIRST_START_ADVICE, transfer_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket
 from loom_mesh.node.key_file import read_key_file
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
+from loom_mesh.stored_runs.genesis_2 import records
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 
 _LOCATION_KEY = "migration_location"
 

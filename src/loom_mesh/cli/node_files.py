@@ -15,7 +15,6 @@ from loom_mesh.chain.records import Digest, Identity, NodeAddress
 from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.migration.records import RELEASED_VERSION
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import AddressPolicy
 from loom_mesh.network.interface import Address, Contact
@@ -26,6 +25,7 @@ from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.network_setup import read_network_state
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.storage.disk import CorruptStoreError
+from loom_mesh.stored_runs.genesis_2.records import RELEASED_VERSION
 
 
 class PeerList(Struct, frozen=True, forbid_unknown_fields=True):

@@ -4,11 +4,11 @@ from loom_mesh.api.client import MAX_STATE_BYTES, WEIGHTS_TIMEOUT_SECONDS
 from loom_mesh.api.http_client import fetch_json, stream_response
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.migration.records import Genesis, LedgerEntry, reset_unhashed_fields
 from loom_mesh.migration.released_archive import LedgerPage
-from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.stored_runs.genesis_2.records import Genesis, LedgerEntry, reset_unhashed_fields
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 
 
 class RemoteReleasedRun(ReleasedRun):

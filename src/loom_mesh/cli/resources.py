@@ -5,11 +5,11 @@ from typing import NamedTuple
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan
 from loom_mesh.exact.backends import select_backend
+from loom_mesh.exact.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.learning.data.mirror_cache import SLOT_COUNT
 from loom_mesh.learning.data.shard_format import BLOCK_BYTES
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.learning.memory import estimate_memory
-from loom_mesh.node.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT
 from loom_mesh.storage.disk import MAX_INLINE_BLOB_BYTES
 from loom_mesh.storage.layout import EXTRA_HOLDER_SHARE, REPLICA_COUNT, StorageLayout

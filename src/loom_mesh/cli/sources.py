@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from loom_mesh.api.client import RemoteArchive
 from loom_mesh.api.http_client import fetch_json
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.ledger import ChainSource, load_verified_state
 from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.chain.genesis import Genesis
@@ -19,15 +20,14 @@ from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.remote_released_run import RemoteReleasedRun
 from loom_mesh.learning.data.urls import is_url, redact_url
-from loom_mesh.migration.records import RELEASED_VERSION
-from loom_mesh.migration.records import Genesis as ReleasedGenesis
-from loom_mesh.migration.released_run import ReleasedRun
 from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.node.first_start import is_local_store
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
+from loom_mesh.stored_runs.genesis_2.records import RELEASED_VERSION
+from loom_mesh.stored_runs.genesis_2.records import Genesis as ReleasedGenesis
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 
 MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
 

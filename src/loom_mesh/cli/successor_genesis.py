@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from loom_mesh.api.loss_baseline import find_lowest_loss, read_baseline
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.ledger import add_late_credit, load_verified_state, load_verified_tip
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, Member, Predecessor, create_genesis
@@ -25,10 +26,10 @@ from loom_mesh.learning.checkpoint import resize_forecasts
 from loom_mesh.learning.data.dataset import DataLocations
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
-from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.migration.successor import has_same_content, inherit_current_run, inherit_released_run, replace_config
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer, ReleasedRun
+from loom_mesh.stored_runs.interface import ReplayOptions
 
 
 def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, replaced: Genesis | None) -> Genesis:
@@ -111,7 +112,9 @@ def load_first_checkpoint(
 ) -> Checkpoint:
     """Return the weights of `run` from which its successor starts, as checkpoint 0 of `learner`."""
     if isinstance(run, ReleasedRun):
-        weights = ReleasedReplayer(run, arguments.training_data, arguments.device).load_weights(predecessor.epoch)
+        weights = ReleasedReplayer(run, ReplayOptions(arguments.training_data, arguments.device)).load_weights(
+            predecessor.epoch
+        )
         return learner.create_checkpoint(weights, 0)
     old_learner = create_learner(run.rules.genesis.config, arguments.training_data, arguments.device)
     adoption = predecessor.adoption or None

@@ -5,13 +5,13 @@ import functools
 
 from msgspec.structs import replace
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.planner import create_epoch_settings, create_plan
 from loom_mesh.cli.formatting import create_progress_bar, format_bytes, format_duration, print_fields
 from loom_mesh.cli.options import add_training_options, add_workers_option, parse_count, parse_path
 from loom_mesh.cli.resources import select_worker_count
 from loom_mesh.cli.run_file import read_run_config
 from loom_mesh.learning.offline import OfflineRun, train_offline
-from loom_mesh.node.learner_setup import create_learner
 
 REPORT_COUNT = 10
 

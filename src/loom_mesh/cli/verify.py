@@ -4,16 +4,10 @@ import argparse
 import contextlib
 import time
 
-from loom_mesh.audit.export_certificate import (
-    CERTIFICATE_FILE_NAME,
-    ExportCertificate,
-    compute_exported_root,
-    read_certified_hashes,
-)
+from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, compute_exported_root, read_certified_hashes
 from loom_mesh.audit.export_files import check_export_files
 from loom_mesh.audit.ledger import ChainSource
 from loom_mesh.audit.light_client import LightClient
-from loom_mesh.audit.progress import ProgressLog
 from loom_mesh.audit.verify import Verification, check_snapshots, verify_chain
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.transition import ChainError
@@ -36,8 +30,10 @@ from loom_mesh.learning.data.tokenizer_proof import verify_tokenizer_proof
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file
 from loom_mesh.learning.exported_weights import load_exported_weights
-from loom_mesh.migration.released_run import ReleasedReplayer, ReleasedRun
 from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer, ReleasedRun
+from loom_mesh.stored_runs.interface import ExportCertificate, ReplayOptions
+from loom_mesh.stored_runs.progress import ProgressLog
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -168,7 +164,7 @@ def _load_tokenizer(
 
 
 def _verify_released_run(run: ReleasedRun, arguments: argparse.Namespace, last_epoch: int) -> Verification:
-    epochs = ReleasedReplayer(run, arguments.training_data, arguments.device).replay_epochs(last_epoch)
+    epochs = ReleasedReplayer(run, ReplayOptions(arguments.training_data, arguments.device)).replay_epochs(last_epoch)
     result = Verification(last_epoch, run.genesis.run_id)
     for _, replayed in zip(create_progress_bar("Replaying", range(last_epoch)), epochs, strict=True):
         result.last_hash = replayed.block_hash

@@ -11,9 +11,9 @@ from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, LedgerEntry, SliceEntry, Topic
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
-from loom_mesh.migration import records
 from loom_mesh.storage.archive import Archive, MissingRecordError
 from loom_mesh.storage.interface import Store
+from loom_mesh.stored_runs.genesis_2 import records
 
 PAGE_ENTRY_COUNT = 256
 _EMPTY_CERTIFICATE = Certificate(Topic(Kind.COMMIT, 0), b"", Aggregate(b"", b""))

@@ -22,8 +22,9 @@ from loom_mesh.crypto.signatures import SIGNATURE_BYTES
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.position import continue_reading
 from loom_mesh.learning.training_config import TrainingConfig
-from loom_mesh.migration import records
-from loom_mesh.migration.ledger import Ledger
+from loom_mesh.stored_runs.environment import convert_data_config, convert_model_config
+from loom_mesh.stored_runs.genesis_2 import records
+from loom_mesh.stored_runs.genesis_2.ledger import Ledger
 
 # The other settings of version 2 tuned its learner, and mean something else to the current one.
 _KEPT_TRAINING_FIELDS = ("seed", "local_step_count", "sequences_per_step", "learning_rate_scale", "micro_batch_size")
@@ -42,7 +43,9 @@ def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritanc
         name: value for name, value in msgspec.structs.asdict(old.mesh).items() if name in MeshConfig.__struct_fields__
     }
     training = TrainingConfig(**{name: getattr(old.training, name) for name in _KEPT_TRAINING_FIELDS})
-    config = RunConfig(old.name, old.model, old.data, training, MeshConfig(**mesh))
+    config = RunConfig(
+        old.name, convert_model_config(old.model), convert_data_config(old.data), training, MeshConfig(**mesh)
+    )
     founders = (ledger.accounts[node_id] for node_id in ledger.registry if node_id not in ledger.banned)
     members = [Member(Identity(*account.identity), account.address, bytes(SIGNATURE_BYTES)) for account in founders]
     accounts = tuple(

@@ -6,12 +6,12 @@ import logging
 import msgspec
 
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.migration import records
 from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import Store
+from loom_mesh.stored_runs.genesis_2 import records
 
 logger = logging.getLogger(__name__)
 

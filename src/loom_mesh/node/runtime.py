@@ -15,6 +15,7 @@ from typing import Any, cast
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.transition import ChainError, ChainRules
@@ -41,7 +42,6 @@ from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesi
 from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.known_mesh import KnownMeshWriter, add_known_peers, read_known_mesh
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.retired_archives import open_retired_archives

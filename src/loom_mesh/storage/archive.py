@@ -17,6 +17,8 @@ from loom_mesh.chain.steering import find_upcoming_adoption, list_prepared_epoch
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
 from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
+from loom_mesh.errors import MissingBlobError as MissingBlobError
+from loom_mesh.errors import MissingRecordError as MissingRecordError
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.interface import Store
@@ -26,14 +28,6 @@ MAX_REQUESTED_SNAPSHOT_COUNT = 2  # Older snapshots that are retained while peer
 LATE_PROOFS_KEY = "late_proofs"
 
 Value = TypeVar("Value")
-
-
-class MissingRecordError(ChainError):
-    """An entry or a state is not stored, or is corrupt."""
-
-
-class MissingBlobError(ChainError):
-    digest: bytes
 
 
 def decode_value(data: bytes, value_type: type[Value]) -> Value | None:

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning import exported_weights
 from loom_mesh.learning.data import file_store
@@ -32,7 +33,6 @@ from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.model import initialize_weights
 from loom_mesh.learning.model_config import MODEL_PRESETS, split_llama_tensors
 from loom_mesh.learning.training_config import TrainingConfig
-from loom_mesh.node.learner_setup import create_learner
 
 SHARD_BYTES = 600_000  # More than one block of hashes, and not a multiple of the block size.
 TOKENS = np.append(np.random.default_rng(0).integers(32, 127, 1_300_000), 0).astype("u1")

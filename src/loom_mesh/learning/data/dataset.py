@@ -45,10 +45,25 @@ def open_dataset(
     """
     if config.source == "synthetic":
         return SyntheticDataset(config.seed, vocabulary_size)
+    streams = open_token_streams(
+        config, vocabulary_size, location_override, cache_directory, outage_timeout_seconds, opening_timeout_seconds
+    )
+    return MixtureDataset(streams, [item.weight for item in config.mixture]) if config.mixture else streams[0]
+
+
+def open_token_streams(
+    config: DataConfig,
+    vocabulary_size: int,
+    location_override: DataLocations,
+    cache_directory: Path | None,
+    outage_timeout_seconds: float,
+    opening_timeout_seconds: float,
+) -> Sequence[DirectoryDataset | ShardDataset]:
+    """Return one stream for each component of data that is not synthetic."""
     locations = list_locations(config, location_override)
     if config.source == "directory":
         _check_vocabulary_size(locations[0], BYTE_VOCABULARY_SIZE, vocabulary_size)
-        return (_open_pinned_directory if config.content_hash else _open_directory)(config, locations[0])
+        return [(_open_pinned_directory if config.content_hash else _open_directory)(config, locations[0])]
     store = ReplicatedStore(locations)
     store.outage_timeout_seconds = opening_timeout_seconds
     cache = MirrorCache(cache_directory) if cache_directory and is_url(store.location) else None
@@ -58,7 +73,7 @@ def open_dataset(
         if not dataset.is_cached:
             dataset.probe_shards()
     store.outage_timeout_seconds = outage_timeout_seconds
-    return MixtureDataset(datasets, [item.weight for item in config.mixture]) if config.mixture else datasets[0]
+    return datasets
 
 
 def list_locations(config: DataConfig, location_override: DataLocations) -> list[str]:

@@ -8,11 +8,11 @@ import functools
 from collections.abc import Callable
 
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.migration import records
-from loom_mesh.migration.ledger import Ledger
 from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import decode_value
+from loom_mesh.stored_runs.genesis_2 import records
+from loom_mesh.stored_runs.genesis_2.ledger import Ledger
 from loom_mesh.sync.downloads import Channel
 
 PARALLEL_ENTRY_COUNT = 16

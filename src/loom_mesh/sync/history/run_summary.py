@@ -15,11 +15,11 @@ from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf, hash_peaks
-from loom_mesh.migration import records
 from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import Archive, decode_value
 from loom_mesh.storage.interface import Store
+from loom_mesh.stored_runs.genesis_2 import records
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.streams import Stream

@@ -8,11 +8,11 @@ from pathlib import Path
 
 from loom_mesh.api.client import MeshClient, RemoteArchive
 from loom_mesh.api.http_client import ApiError
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.verify import verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.bigram import compute_bigram_loss
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.testbed.checker.history import ChainEvaluated
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.emulation.processes import open_fork_pool

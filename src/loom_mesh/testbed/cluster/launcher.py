@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.exact.machine_limits import count_usable_cores
 from loom_mesh.network.interface import Address
-from loom_mesh.node.machine_limits import count_usable_cores
 from loom_mesh.testbed.checker.history import (
     AnyObservation,
     EntryFetched,

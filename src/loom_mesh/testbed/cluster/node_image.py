@@ -14,13 +14,13 @@ from typing import Any
 import psutil
 from msgspec.structs import replace
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import BLS
 from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.runtime import NodeComponents, run_node
 from loom_mesh.testbed.adversaries.catalog import create_hostile_core

@@ -7,6 +7,7 @@ from collections.abc import Container
 
 from msgspec.structs import replace
 
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
 from loom_mesh.chain.planner import create_plan
@@ -18,7 +19,6 @@ from loom_mesh.network.interface import Contact, Peer
 from loom_mesh.network.messages import Message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
-from loom_mesh.node.learner_setup import create_learner
 from loom_mesh.node.network_setup import create_address_book, read_network_state, start_endpoint
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.memory import MemoryStore

@@ -1,0 +1,42 @@
+"""Selects the reader of a genesis version."""
+
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.stored_runs.genesis_2.reader import Genesis2Reader
+from loom_mesh.stored_runs.genesis_2.records import Genesis as Genesis2
+from loom_mesh.stored_runs.genesis_4.chain.genesis import Genesis as Genesis4
+from loom_mesh.stored_runs.genesis_4.reader import Genesis4Reader
+from loom_mesh.stored_runs.interface import RunReader, RunSource, decode_genesis
+
+_Format = tuple[type, Callable[[Any, RunSource, SignatureScheme], RunReader]]
+_LIVE_FORMAT: _Format = Genesis, LiveReader
+_FROZEN_FORMATS: dict[int, _Format] = {
+    2: (Genesis2, Genesis2Reader),
+    3: (Genesis4, Genesis4Reader),
+    4: (Genesis4, Genesis4Reader),
+}
+
+
+class _GenesisVersion(msgspec.Struct):
+    version: int = 0
+
+
+def get_genesis_type(version: int) -> type:
+    return _FROZEN_FORMATS.get(version, _LIVE_FORMAT)[0]
+
+
+def create_run_reader(genesis: Any, source: RunSource, scheme: SignatureScheme = BLS) -> RunReader:
+    """`genesis` has the type that `get_genesis_type` gives for its version."""
+    return _FROZEN_FORMATS.get(genesis.version, _LIVE_FORMAT)[1](genesis, source, scheme)
+
+
+def open_run_reader(encoded_genesis: bytes, source: RunSource, scheme: SignatureScheme = BLS) -> RunReader:
+    """`encoded_genesis` is JSON or MessagePack. Raises ValueError if it is malformed. The caller checks the run id."""
+    genesis_type = get_genesis_type(decode_genesis(encoded_genesis, _GenesisVersion).version)
+    return create_run_reader(decode_genesis(encoded_genesis, genesis_type), source, scheme)

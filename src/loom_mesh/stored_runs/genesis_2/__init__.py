@@ -1,0 +1,1 @@
+"""Frozen: the rules and the learner of release 0.1.0."""

@@ -1,0 +1,159 @@
+"""Decides which registered nodes are evicted for absence.
+
+The heartbeats of a quorum count one miss for every other node. A leader selects them, so an eviction takes either many
+misses under distinct leaders, or few misses and the reports of drawn witnesses, who sign only if epochs are long.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from loom_mesh.stored_runs.genesis_4.chain.assignment import count_required_leaders
+from loom_mesh.stored_runs.genesis_4.chain.bitmaps import decode_mask, select_members
+from loom_mesh.stored_runs.genesis_4.chain.records import (
+    Absence,
+    Attendance,
+    Certificate,
+    Kind,
+    Operation,
+    Presence,
+    Topic,
+)
+from loom_mesh.stored_runs.genesis_4.chain.signing import Verifier, build_operation_message
+from loom_mesh.stored_runs.genesis_4.chain.state import Assignment, ChainState
+from loom_mesh.stored_runs.genesis_4.chain.thresholds import compute_quorum
+
+EVICTION_MISS_COUNT = 12
+EVICTION_LEADER_COUNT = 8
+SUSPECT_MISS_COUNT = 3  # Witnesses report such a node, and one more miss then evicts it.
+WITNESS_COUNT = 10
+WITNESS_THRESHOLD = 6
+MAX_REPORT_AGE_EPOCHS = 2
+MAX_ATTENDANCE_LEADER_COUNT = 64
+MAX_CLEARING_COUNT = 2  # Attendances in a block that only cancel misses. More could displace the one that counts them.
+
+
+def list_witnesses(assignment: Assignment) -> list[int]:
+    """They report on the state after the block of `assignment`. The first ones are also its backup leaders."""
+    return list(dict.fromkeys(map(assignment.get_leader, range(1, WITNESS_COUNT + 1))))
+
+
+def can_count_misses(state: ChainState, attendance: Attendance) -> bool:
+    """That takes a quorum. Any heartbeats can cancel misses, since hostile aggregators may hold the only quorum."""
+    assignment = state.find_assignment(attendance.epoch)
+    if assignment is None or attendance.epoch <= state.attendance_epoch:
+        return False
+    return decode_mask(attendance.aggregate.signers).bit_count() >= compute_quorum(len(assignment.registry))
+
+
+def _list_present_nodes(state: ChainState, attendance: Attendance) -> set[int]:
+    assignment = state.find_assignment(attendance.epoch)
+    return set(select_members(decode_mask(attendance.aggregate.signers), assignment.registry if assignment else ()))
+
+
+def _select_cancelled_misses(miss_counts: Mapping[int, int], present: set[int], age: int) -> dict[int, int]:
+    """A heartbeat from before a node's first miss says nothing about its absence."""
+    return {node_id: count for node_id in present if (count := miss_counts.get(node_id, 0)) > max(0, age)}
+
+
+def find_cancelled_misses(state: ChainState, operation: Operation) -> dict[int, int]:
+    """Return the miss counts, by node, that `operation` cancels if it is valid."""
+    if isinstance(operation, Presence):
+        return _select_cancelled_misses(state.missed_heartbeats, {operation.node_id}, 0)
+    if isinstance(operation, Attendance):
+        age = state.attendance_epoch - operation.epoch
+        return _select_cancelled_misses(state.missed_heartbeats, _list_present_nodes(state, operation), age)
+    return {}
+
+
+class AbsenceEditor:
+    """Each `apply_*` method returns whether its operation is valid and changed the state."""
+
+    def __init__(self, verifier: Verifier, state: ChainState) -> None:
+        """`verifier.accounts` follows the edits of the registry."""
+        self._verifier, self._state = verifier, state
+        self._missed = dict(state.missed_heartbeats)
+        self._attendance_epoch, self._clearing_count = state.attendance_epoch, 0
+        self._reports: set[tuple[int, int]] = set()  # Epoch and witness.
+        self._report_counts: Counter[tuple[int, int]] = Counter()  # By epoch and suspect.
+        self._confirmed_suspects: set[int] = set()
+
+    def apply_attendance(self, attendance: Attendance) -> bool:
+        state, epoch = self._state, attendance.epoch
+        if (assignment := state.find_assignment(epoch)) is None:
+            return False
+        present = _list_present_nodes(state, attendance)
+        # One block counts at most one miss, so an eviction takes the blocks of several leaders.
+        counts_misses = self._attendance_epoch == state.attendance_epoch and can_count_misses(state, attendance)
+        cancelled = _select_cancelled_misses(self._missed, present, self._attendance_epoch - epoch)
+        if not (counts_misses or (cancelled and self._clearing_count < MAX_CLEARING_COUNT)):
+            return False
+        certificate = Certificate(Topic(Kind.HEARTBEAT, epoch), b"", attendance.aggregate)
+        if not self._verifier.verify_certificate(certificate, assignment.registry, 1):
+            return False
+        self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in cancelled}
+        self._clearing_count += not counts_misses
+        if counts_misses:
+            self._attendance_epoch = epoch
+            for node_id in assignment.registry:
+                if node_id not in present and self._verifier.accounts[node_id].presence_epoch < epoch:
+                    self._missed[node_id] = self._missed.get(node_id, 0) + 1
+        return True
+
+    def apply_absence(self, absence: Absence) -> bool:
+        """Only the reports of one epoch in one block add up, so hostile witnesses cannot accumulate theirs."""
+        state, epoch, witness = self._state, absence.epoch, absence.node_id
+        age, assignment = state.epoch - epoch, state.find_assignment(epoch)
+        if not (assignment and 0 <= age <= MAX_REPORT_AGE_EPOCHS and witness in list_witnesses(assignment)):
+            return False
+        suspects = [
+            node_id
+            for node_id in select_members(decode_mask(absence.suspects), assignment.registry)
+            if state.missed_heartbeats.get(node_id, 0) >= SUSPECT_MISS_COUNT + age and node_id in self._missed
+        ]
+        message = build_operation_message(self._verifier.run_id, absence)
+        if (
+            (epoch, witness) in self._reports
+            or 8 * len(absence.suspects) >= len(assignment.registry) + 8
+            or self._confirmed_suspects.issuperset(suspects)
+            or not self._verifier.verify_message([witness], message, absence.signature)
+        ):
+            return False
+        self._reports.add((epoch, witness))
+        self._report_counts.update((epoch, node_id) for node_id in suspects)
+        threshold = count_required_leaders(state, WITNESS_THRESHOLD)
+        self._confirmed_suspects.update(node for node in suspects if self._report_counts[epoch, node] >= threshold)
+        return True
+
+    def cancel_misses(self, node_id: int) -> None:
+        self._missed.pop(node_id, None)
+
+    def list_nodes_with_misses(self, min_count: int = 1) -> list[int]:
+        return [node_id for node_id, count in self._missed.items() if count >= min_count]
+
+    def list_absent_nodes(self, leader: int) -> list[int]:
+        """Return the nodes that a block of `leader` may evict, the longest absent first."""
+        overdue = sorted((-count, node_id) for node_id, count in self._missed.items() if count > SUSPECT_MISS_COUNT)
+        leader_count = count_required_leaders(self._state, EVICTION_LEADER_COUNT) if overdue else 0
+        leaders = self._list_attendance_leaders(leader)
+        return [
+            node_id
+            for _, node_id in overdue
+            if node_id in self._confirmed_suspects
+            or ((count := self._missed[node_id]) >= EVICTION_MISS_COUNT and len(set(leaders[:count])) >= leader_count)
+        ]
+
+    def build_state(self, state: ChainState, leader: int) -> ChainState:
+        """Return `state`, which has the edited registry, with the edited misses."""
+        registry = set(state.registry)
+        return replace(
+            state,
+            missed_heartbeats={node_id: count for node_id, count in self._missed.items() if node_id in registry},
+            attendance_epoch=self._attendance_epoch,
+            attendance_leaders=self._list_attendance_leaders(leader),
+        )
+
+    def _list_attendance_leaders(self, leader: int) -> tuple[int, ...]:
+        has_counted = self._attendance_epoch > self._state.attendance_epoch
+        return ((leader,) * has_counted + self._state.attendance_leaders)[:MAX_ATTENDANCE_LEADER_COUNT]

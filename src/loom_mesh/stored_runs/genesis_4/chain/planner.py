@@ -1,0 +1,440 @@
+"""Derives each era's group count, gossip rounds and payload from its registry and the traffic cap.
+
+It budgets the worst node: one that merges, relays as much as the schedule permits, and aggregates votes.
+"""
+
+import functools
+import math
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from loom_mesh.stored_runs.genesis_4.chain.config import MeshConfig, RunConfig
+from loom_mesh.stored_runs.genesis_4.chain.records import COMMITMENT_BYTES, PROOF_NODE_BYTES, Record
+from loom_mesh.stored_runs.genesis_4.chain.thresholds import (
+    MAX_ATTESTER_COUNT,
+    compute_tail_probability,
+    compute_threshold,
+    count_hostile_nodes,
+)
+from loom_mesh.stored_runs.genesis_4.chain.topology import Topology
+from loom_mesh.stored_runs.genesis_4.learning.epoch_settings import EpochSettings, split_payload
+
+BYTES_PER_PARAMETER = 4
+UPLINK_BITS_PER_PARAMETER = 20e6 / 1.3e9
+MIN_ATTESTATION_PROBABILITY = 0.99
+# By the largest group count: the share of members that may be hostile, late or gone at the end of an era.
+# The first groups gain the most, so they get less margin.
+ABSENT_SHARES = {3: 0.2, 64: 0.3}
+DATAGRAM_BYTES = 1280  # The minimum MTU of IPv6.
+DATAGRAM_OVERHEAD_BYTES = 48
+SIGNED_MESSAGE_BYTES = 142  # A vote or certificate in its datagram, without the signer bitmap.
+PART_HEADER_BYTES = 100  # Upper bound on a part in its message, without payload, proof, contributors and commitments.
+SLICE_ENTRY_BYTES = 44  # Upper bound on an encoded SliceEntry without contributors and commitments.
+ENTRY_HEADER_BYTES = 600  # Upper bound on a block and its certificate, without the signer bitmap.
+SECONDS_PER_DAY = 86_400
+JOIN_BYTES = 265
+CHURN_PER_HOUR = 0.3
+MIN_SLICE_BYTES = 128
+MIN_RELAYED_PAYLOAD_BYTES = 1000  # Where few nodes supply all others, the payload shrinks, down to this size.
+MAX_SLICE_COUNT = 32
+TARGET_PART_BYTES = 2**18  # A relay forwards only whole parts, so larger ones lengthen every hop.
+MAX_PART_CAP_SHARE = 1 / 32
+DELTA_PART_FACTOR = 1.4  # Parts of the delta take the most hops, so they are smaller than that bound by this factor.
+MAX_MERGE_CAP_SHARE = 1 / 7  # For the inputs of one group's merges.
+MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
+DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
+OVERLAP_CAP_SHARE = 0.45
+MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
+WAIT_BYTES_PER_SECOND = 70  # What keepalives, lookups and polls cost a public node among nodes behind NAT.
+NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
+SUBMISSION_BYTES_PER_NODE = 6  # Received by an epoch's leader.
+BODY_COPY_COUNT = 3  # Sent by a relay.
+# A payload is worthwhile up to the fixed costs of an epoch: its round trips, and several times its control bytes.
+PAYLOAD_SECONDS = 2
+PAYLOAD_BASE_BYTES = 8000
+# Times `payload_share`. After an outage, half of the nodes send the others two deltas in one window, besides their own.
+MAX_PAYLOAD_CAP_SHARES = {3: math.inf, 4: 0.13}  # By genesis version.
+# Among mostly outbound-only nodes, the public ones also pay for the others' paths and votes. Smaller meshes have few.
+SCARCE_PUBLIC_PAYLOAD_SHARE, MIN_SCARCE_PUBLIC_NODE_COUNT = 0.5, 16
+GENESIS_VERSION = max(MAX_PAYLOAD_CAP_SHARES)
+
+
+class PlanError(ValueError):
+    """The configuration cannot keep the promises."""
+
+
+class ExchangePlan(Record, frozen=True, dict=True):
+    """The exchange of one era. Byte counts are per node and epoch, at IP level."""
+
+    topology: Topology
+    payload_bytes: int  # One sketch plus the delta; in a direct exchange, all sketches.
+    relay_factor: float = 1.0  # The nodes that each public node must supply, if others cannot.
+    spare_bytes: int = 0  # Further uploads of a node that is not public, and so aggregates no votes.
+
+    @functools.cached_property
+    def slice_bytes(self) -> tuple[int, int, int]:
+        """Upper bounds on a slice of a sketch, of a partial average and of the delta."""
+        topology = self.topology
+        return split_payload(self.payload_bytes, topology.group_count, topology.slice_count, topology.round_count)
+
+    @functools.cached_property
+    def part_bytes(self) -> tuple[int, ...]:
+        """By stage, an upper bound on one output."""
+        group_count, slice_count = self.topology.group_count, self.topology.slice_count
+        sketch_bytes, *merged_bytes = self.slice_bytes
+        sizes = [sketch_bytes + COMMITMENT_BYTES + PROOF_NODE_BYTES * (slice_count - 1).bit_length()]
+        sizes += [size + COMMITMENT_BYTES * math.ceil(group_count / slice_count) for size in merged_bytes if size]
+        return tuple(add_datagram_headers(size + PART_HEADER_BYTES + group_count // 8) for size in sizes)
+
+    @property
+    def delta_bytes(self) -> int:
+        """Without headers."""
+        return len(self.topology.delta_outputs) * (self.slice_bytes[2] or self.slice_bytes[0])
+
+    @property
+    def delta_inbound_bytes(self) -> int:
+        return len(self.topology.delta_outputs) * self.part_bytes[-1]
+
+    @property
+    def merge_inbound_bytes(self) -> int:
+        """For a member of the group with the most merges."""
+        topology = self.topology
+        sizes = (count * size for count, size in zip(topology.fan_ins, self.part_bytes, strict=False))
+        return math.ceil(topology.merge_count / topology.group_count) * max(sizes, default=0)
+
+    def count_max_uploads(self, stage: int) -> int:
+        """Return the most scheduled copies that a node sends of the delta, or of the outputs of one earlier role."""
+        topology = self.topology
+        if stage < topology.round_count:
+            mean_count = 1 if stage else topology.slice_count
+        else:
+            mean_count = topology.slice_count * (1 if stage else max(1, topology.group_count - 1))
+        return math.ceil(MAX_LOAD_FACTOR * self.relay_factor * mean_count)
+
+    @property
+    def max_upload_bytes(self) -> int:
+        topology = self.topology
+        sizes = [self.count_max_uploads(stage) * size for stage, size in enumerate(self.part_bytes)]
+        extra_merge_count = (topology.merge_count - 1) // topology.group_count
+        return sum(sizes) + extra_merge_count * sum(sizes[1:-1])
+
+    @property
+    def max_traffic_bytes(self) -> int:
+        return (
+            DELTAS_PER_WINDOW * self.delta_inbound_bytes
+            + int(MERGES_PER_WINDOW * self.merge_inbound_bytes)
+            + self.max_upload_bytes
+        )
+
+    @property
+    def upkeep_bytes(self) -> int:
+        """What the parents and children of a merger cost it. The default payload leaves room for them."""
+        topology = self.topology
+        return 2 * NEIGHBOR_BYTES * (topology.slice_count + max(topology.fan_ins)) if topology.row_count else 0
+
+    @property
+    def exchanged_payload_bytes(self) -> int:
+        """The slice bytes that the average node receives, and sends."""
+        topology, (sketch_bytes, partial_bytes, _) = self.topology, self.slice_bytes
+        row_bytes = partial_bytes * topology.row_count // topology.group_count
+        merged_bytes = topology.slice_count * (sketch_bytes + row_bytes) if topology.row_count else 0
+        return (merged_bytes + self.delta_bytes) * (topology.group_count - 1) // topology.group_count
+
+
+class Plan(Struct, frozen=True, forbid_unknown_fields=True):
+    """The limits of a run, and the era that its expected registry would get."""
+
+    node_count: int
+    exchange: ExchangePlan
+    group_size: int  # Attesters in the largest group.
+    threshold: int
+    forgery_probability: float  # Per group drawn.
+    max_group_count: int
+    delta_part_bytes: int  # Upper bound on a part, in any era.
+    body_bytes: int  # Upper bound on a block's operations.
+    chunk_bytes: int  # Size of a snapshot chunk.
+    datagram_bytes: int
+    traffic_cap_bytes: int
+    budget_bytes: dict[str, int]  # Sent plus received by the worst node in one epoch, by purpose.
+    uplink_bytes_per_second: float
+    roofline_epoch_seconds: float  # Time that a typical uplink needs for an average node's bytes.
+    min_epoch_seconds: float  # Keeps the daily traffic limit.
+    nominal_epoch_seconds: float  # While finalization pauses, the traffic allowance renews after this time.
+
+    @property
+    def group_count(self) -> int:
+        return self.exchange.topology.group_count
+
+    @property
+    def usable_traffic_bytes(self) -> int:
+        """The limit of a window. The rest of the cap is for bytes that are already under way."""
+        return int(0.95 * self.traffic_cap_bytes)
+
+    @property
+    def peer_quota_bytes(self) -> int:
+        """Accepted from one peer in one window without a request."""
+        return self.traffic_cap_bytes // 12
+
+    @property
+    def history_peer_bytes(self) -> int:
+        """Of old epochs, served to one peer in one window."""
+        return self.traffic_cap_bytes // 16
+
+    @property
+    def old_delta_bytes(self) -> int:
+        """For the repair of old deltas in one window."""
+        return self.traffic_cap_bytes // 4
+
+    @property
+    def optional_traffic_bytes(self) -> int:
+        """A fuller window gets no optional transfers."""
+        return int(0.7 * self.traffic_cap_bytes)
+
+    @property
+    def overlap_traffic_bytes(self) -> int:
+        """A fuller window gets no parts of later epochs, which leaves room to repair those of the next block."""
+        return int(OVERLAP_CAP_SHARE * self.traffic_cap_bytes)
+
+    @property
+    def max_wait_seconds(self) -> float:
+        """In a longer epoch, the upkeep of paths through NAT leaves a public node no room for the exchange."""
+        return self.traffic_cap_bytes / 3 / WAIT_BYTES_PER_SECOND
+
+    @property
+    def max_sync_bytes(self) -> int:
+        """Served to all nodes together in one epoch, unless that is long overdue."""
+        return self.traffic_cap_bytes // 7
+
+    @property
+    def repair_reserve_bytes(self) -> int:
+        """What downloads beyond `urgent_sync_bytes` leave in a server's window, for the parts that voters lack."""
+        return self.traffic_cap_bytes // 5
+
+    @property
+    def urgent_sync_bytes(self) -> int:
+        """Served ahead of the exchange, whose quota on a public node often leaves nothing."""
+        return int(0.085 * self.traffic_cap_bytes)
+
+    @property
+    def voter_sync_bytes(self) -> int:
+        """Of recent epochs, served to all voters together in one window."""
+        return math.ceil(0.1 * self.traffic_cap_bytes)
+
+    @property
+    def direct_registration_count(self) -> int:
+        """The registrations per epoch that may bypass the relays."""
+        return self.traffic_cap_bytes // 5000
+
+    @property
+    def manifest_bytes(self) -> int:
+        """An upper bound, in any era."""
+        entry_bytes = SLICE_ENTRY_BYTES + self.max_group_count // 8
+        return MAX_SLICE_COUNT * entry_bytes + (COMMITMENT_BYTES + 4) * max(MAX_SLICE_COUNT, self.max_group_count)
+
+    @property
+    def entry_bytes(self) -> int:
+        """An upper bound on a ledger entry, while the registry has `node_count` nodes."""
+        return ENTRY_HEADER_BYTES + self.node_count // 8 + self.manifest_bytes + self.body_bytes
+
+
+def create_epoch_settings(config: RunConfig, plan: ExchangePlan) -> EpochSettings:
+    counts, sequence_count = (
+        (plan.topology.group_count, plan.topology.slice_count),
+        config.training.get_sequence_count(),
+    )
+    return EpochSettings(*counts, *plan.slice_bytes, sequence_count, final_epoch=config.mesh.final_epoch)
+
+
+def add_datagram_headers(byte_count: int) -> int:
+    return byte_count + DATAGRAM_OVERHEAD_BYTES * math.ceil(byte_count / (DATAGRAM_BYTES - DATAGRAM_OVERHEAD_BYTES))
+
+
+def _compute_cap_bytes(config: RunConfig) -> int:
+    return int(config.mesh.traffic_fraction * BYTES_PER_PARAMETER * config.model.parameter_count)
+
+
+def _compute_uplink_rate(config: RunConfig) -> float:
+    return (config.mesh.uplink_bits_per_second or UPLINK_BITS_PER_PARAMETER * config.model.parameter_count) / 8
+
+
+def _count_attesters(node_count: int, group_count: int) -> int:
+    return min(MAX_ATTESTER_COUNT, math.ceil(node_count / group_count))
+
+
+def _estimate_body_bytes(node_count: int, cap_bytes: int) -> int:
+    """Leave room for receipts, heartbeats and a Join for each departure."""
+    epoch_seconds = 12
+    join_bytes = int(JOIN_BYTES * CHURN_PER_HOUR * node_count * epoch_seconds / 3600)
+    return min(2**16, max(cap_bytes // 1600, 1200 + min(node_count // 8 + join_bytes, cap_bytes // 40)))
+
+
+def _can_attest(node_count: int, group_count: int, absent_share: float, mesh: MeshConfig) -> bool:
+    size = min(MAX_ATTESTER_COUNT, node_count // group_count)
+    spare_count = size - compute_threshold(node_count, _count_attesters(node_count, group_count), mesh)
+    absent_count = max(absent_share > 0, int(absent_share * node_count))
+    return 1 - compute_tail_probability(node_count, absent_count, size, spare_count + 1) >= MIN_ATTESTATION_PROBABILITY
+
+
+def _count_groups(node_count: int, mesh: MeshConfig) -> int:
+    """Return the most groups that can reach their threshold. A registry too small for `mesh.group_count` gets fewer."""
+    limits = {mesh.group_count: 0.0} if mesh.group_count else ABSENT_SHARES
+    return max(
+        next(
+            (count for count in range(min(limit, node_count), 1, -1) if _can_attest(node_count, count, share, mesh)), 1
+        )
+        for limit, share in limits.items()
+    )
+
+
+def estimate_aggregator_bytes(node_count: int) -> int:
+    return 200 * min(node_count, MAX_ATTESTER_COUNT) + node_count
+
+
+def list_control_bytes(node_count: int, body_bytes: int) -> dict[str, int]:
+    """Return the worst node's bytes besides parts. A typical body is half as large as its bound."""
+    return {
+        "votes, attestations and certificates": 6000 + node_count,
+        "aggregation at a public node": estimate_aggregator_bytes(node_count),
+        "block operations": (1 + BODY_COPY_COUNT) * body_bytes // 2,
+    }
+
+
+def _select_topology(
+    config: RunConfig, group_count: int, payload_bytes: int, relay_factor: float
+) -> ExchangePlan | None:
+    """Return the plan with the fewest rounds, then slices, then inputs, whose parts and merges are small enough."""
+    mesh, cap_bytes = config.mesh, _compute_cap_bytes(config)
+    if group_count <= mesh.max_direct_group_count:
+        shapes = [(slice_count, 0) for slice_count in range(1, MAX_SLICE_COUNT // group_count + 1)]
+    else:
+        row_counts = range(math.ceil(group_count / mesh.max_fan_in), min(group_count, mesh.max_fan_in) + 1)
+        balanced_counts = sorted(row_counts, key=lambda rows: max(rows, math.ceil(group_count / rows)))
+        shapes = [(slice_count, rows) for slice_count in range(2, MAX_SLICE_COUNT + 1) for rows in balanced_counts]
+    max_part_bytes = min(MAX_PART_CAP_SHARE * cap_bytes, max(TARGET_PART_BYTES, 2 * payload_bytes / MAX_SLICE_COUNT))
+    for shape in sorted(shapes, key=lambda shape: shape[1] > 1):
+        plan = ExchangePlan(Topology(group_count, *shape), payload_bytes, relay_factor)
+        if (
+            plan.slice_bytes[0] >= MIN_SLICE_BYTES
+            and max(*plan.part_bytes, DELTA_PART_FACTOR * plan.part_bytes[-1]) <= max_part_bytes
+            and plan.merge_inbound_bytes <= MAX_MERGE_CAP_SHARE * cap_bytes
+        ):
+            return plan
+    return None
+
+
+def _fit_exchange(
+    config: RunConfig, group_count: int, free_bytes: int, relay_factor: float, max_cap_share: float
+) -> ExchangePlan | None:
+    """Return the plan with the configured payload, or with the largest smaller one that fits `free_bytes`."""
+    mesh = config.mesh
+    payload_bytes = mesh.payload_bytes or int(PAYLOAD_BASE_BYTES + PAYLOAD_SECONDS * _compute_uplink_rate(config))
+    if group_count == 1 and not mesh.payload_bytes:
+        payload_bytes //= 2  # Late members download the whole sketch, as all do with two groups.
+    if not mesh.payload_bytes:
+        max_bytes = max_cap_share * mesh.payload_share * _compute_cap_bytes(config)
+        payload_bytes = int(min(payload_bytes, max_bytes))
+    payload_bytes = min(payload_bytes, free_bytes)
+    if relay_factor > 1 and (plan := _fit_exchange(config, group_count, free_bytes, 1, max_cap_share)):
+        payload_bytes = max(int(plan.payload_bytes / relay_factor), min(payload_bytes, MIN_RELAYED_PAYLOAD_BYTES))
+    while payload_bytes >= MIN_SLICE_BYTES:
+        plan = _select_topology(config, group_count, payload_bytes, relay_factor)
+        if plan and plan.max_traffic_bytes <= (
+            free_bytes if mesh.payload_bytes else mesh.payload_share * free_bytes - plan.upkeep_bytes
+        ):
+            return plan
+        payload_bytes = payload_bytes * 31 // 32
+    return None
+
+
+def plan_exchange(
+    config: RunConfig,
+    body_bytes: int,
+    node_count: int,
+    relay_factor: float = 1.0,
+    version: int = GENESIS_VERSION,
+    is_mostly_public: bool = True,
+) -> ExchangePlan:
+    """Return the exchange of an era of `node_count` nodes. If nothing fits the cap, return the smallest one."""
+    mesh, max_cap_share = config.mesh, MAX_PAYLOAD_CAP_SHARES[version]
+    if not is_mostly_public and node_count >= MIN_SCARCE_PUBLIC_NODE_COUNT:
+        max_cap_share *= SCARCE_PUBLIC_PAYLOAD_SHARE
+    free_bytes = _compute_cap_bytes(config) - sum(list_control_bytes(node_count, body_bytes).values())
+    group_count = min(_count_groups(node_count, mesh), max(mesh.max_fan_in**2, mesh.max_direct_group_count))
+    while group_count:
+        if plan := _fit_exchange(config, group_count, free_bytes, relay_factor, max_cap_share):
+            spare_bytes = (free_bytes - plan.max_traffic_bytes + estimate_aggregator_bytes(node_count)) // 3
+            return replace(plan, spare_bytes=min(spare_bytes, plan.max_upload_bytes))
+        group_count //= 2
+    return ExchangePlan(Topology(1, 1, 0), MIN_SLICE_BYTES, relay_factor)
+
+
+def validate_group_count(mesh: MeshConfig, node_count: int) -> None:
+    if mesh.group_count is None:
+        return
+    if mesh.group_count > max(mesh.max_fan_in**2, mesh.max_direct_group_count):
+        raise PlanError(f"{mesh.group_count=} needs more than two rounds of {mesh.max_fan_in=}")
+    if _count_groups(node_count, mesh) < mesh.group_count:
+        threshold = compute_threshold(node_count, _count_attesters(node_count, mesh.group_count), mesh)
+        raise PlanError(
+            f"{mesh.group_count=} leaves {node_count // mesh.group_count} nodes in a group, below {threshold=}"
+        )
+
+
+def check_window_fits(plan: Plan) -> None:
+    """Reject a plan for a new run if its worst node overfills a window, with the costs that `budget_bytes` omits."""
+    byte_count = sum(plan.budget_bytes.values()) + plan.exchange.upkeep_bytes
+    byte_count += SUBMISSION_BYTES_PER_NODE * plan.node_count
+    if byte_count > plan.usable_traffic_bytes:
+        raise PlanError(
+            f"the busiest of {plan.node_count} nodes needs {byte_count} bytes per epoch, but the traffic cap leaves "
+            f"{plan.usable_traffic_bytes}; set mesh.payload_bytes below {plan.exchange.payload_bytes}, "
+            "or raise mesh.traffic_fraction"
+        )
+
+
+def create_plan(config: RunConfig, genesis_node_count: int, version: int = GENESIS_VERSION) -> Plan:
+    mesh, cap_bytes, uplink = config.mesh, _compute_cap_bytes(config), _compute_uplink_rate(config)
+    node_count = mesh.expected_node_count or genesis_node_count
+    validate_group_count(mesh, node_count)
+    body_bytes = _estimate_body_bytes(node_count, cap_bytes)
+    exchange = plan_exchange(config, body_bytes, node_count, version=version)
+    group_count = exchange.topology.group_count
+    budget = list_control_bytes(node_count, body_bytes) | {"sketches and deltas": exchange.max_traffic_bytes}
+    if sum(budget.values()) > cap_bytes:
+        largest = max(budget, key=budget.__getitem__)
+        raise PlanError(
+            f"a node needs {sum(budget.values())} bytes per epoch, but {mesh.traffic_fraction=} allows {cap_bytes}; "
+            f"the largest term is {largest!r} with {budget[largest]} bytes"
+        )
+    if (mesh.payload_bytes or 0) > exchange.payload_bytes or (mesh.group_count or 0) > group_count:
+        raise PlanError(
+            f"sketches and deltas for {mesh.payload_bytes=} and {mesh.group_count=} exceed the {cap_bytes} bytes of "
+            f"{mesh.traffic_fraction=}; payload_bytes={exchange.payload_bytes} with {group_count=} fits"
+        )
+    group_size = _count_attesters(node_count, group_count)
+    threshold = compute_threshold(node_count, group_size, mesh)
+    hostile_count = count_hostile_nodes(node_count, mesh)
+    framing = exchange.delta_inbound_bytes / exchange.delta_bytes
+    transfer_bytes = max(exchange.exchanged_payload_bytes, exchange.delta_bytes // group_count)
+    typical_control_bytes = 2000 + node_count // 4 + body_bytes // 2
+    return Plan(
+        node_count=node_count,
+        exchange=exchange,
+        group_size=group_size,
+        threshold=threshold,
+        forgery_probability=float(compute_tail_probability(node_count, hostile_count, group_size, threshold)),
+        max_group_count=mesh.group_count or max(ABSENT_SHARES),
+        delta_part_bytes=max(int(MAX_PART_CAP_SHARE * cap_bytes), *exchange.part_bytes),
+        body_bytes=body_bytes,
+        chunk_bytes=min(2**20, max(4096, 1 << (cap_bytes // 32).bit_length())),
+        datagram_bytes=DATAGRAM_BYTES,
+        traffic_cap_bytes=cap_bytes,
+        budget_bytes=budget,
+        uplink_bytes_per_second=uplink,
+        roofline_epoch_seconds=(framing * transfer_bytes + typical_control_bytes) / uplink,
+        min_epoch_seconds=SECONDS_PER_DAY
+        * (sum(budget.values()) + exchange.spare_bytes)
+        / (mesh.daily_traffic_bytes or math.inf),
+        nominal_epoch_seconds=cap_bytes / uplink,
+    )

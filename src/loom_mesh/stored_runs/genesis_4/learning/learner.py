@@ -1,0 +1,306 @@
+"""The learner: linear sketches on shared bases, error feedback, private offsets and a shared optimizer.
+
+This module connects the parts to `Learner`. docs/learning.md describes the method.
+"""
+
+import contextlib
+import functools
+import hashlib
+import math
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
+from loom_mesh.stored_runs.genesis_4.learning import hyperparameters as rules
+from loom_mesh.stored_runs.genesis_4.learning.averaging import compute_robust_average
+from loom_mesh.stored_runs.genesis_4.learning.checkpoint import CheckpointCodec
+from loom_mesh.stored_runs.genesis_4.learning.data.config import DataConfig
+from loom_mesh.stored_runs.genesis_4.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
+from loom_mesh.stored_runs.genesis_4.learning.epoch_settings import EpochSettings
+from loom_mesh.stored_runs.genesis_4.learning.factors import compute_factors, create_factor
+from loom_mesh.stored_runs.genesis_4.learning.initialization import create_initial_weights
+from loom_mesh.stored_runs.genesis_4.learning.interface import (
+    Arrays,
+    Checkpoint,
+    Delta,
+    Residual,
+    Task,
+    TaskCancelledError,
+    Update,
+    WeightedSlice,
+)
+from loom_mesh.stored_runs.genesis_4.learning.jobs import PendingJobs, create_job_mapper
+from loom_mesh.stored_runs.genesis_4.learning.local_training import MatrixResult, MatrixTrainer, TaskContext
+from loom_mesh.stored_runs.genesis_4.learning.matrices import Matrix, list_axes, list_matrices, split_weights
+from loom_mesh.stored_runs.genesis_4.learning.model import Decoder
+from loom_mesh.stored_runs.genesis_4.learning.model_config import ModelConfig
+from loom_mesh.stored_runs.genesis_4.learning.schedule import MatrixSchedule, create_schedules
+from loom_mesh.stored_runs.genesis_4.learning.shared_step import (
+    MatrixDelta,
+    create_forecast,
+    create_moments,
+    step_matrix,
+)
+from loom_mesh.stored_runs.genesis_4.learning.slice_codec import decode_slice, encode_slice
+from loom_mesh.stored_runs.genesis_4.learning.training_config import TrainingConfig
+from loom_mesh.stored_runs.genesis_4.learning.weights import WeightView, encode_weights, view_weights
+
+PREFETCHED_STEP_COUNT = 64
+
+
+def _interleave_slices(
+    settings: EpochSettings, averages: Sequence[tuple[FloatArray, int]], start: int, end: int
+) -> tuple[FloatArray, FloatArray]:
+    """Return the values and the confidences of a delta from `start` to `end`. Slices take its coefficients in turn."""
+    position, offset = divmod(start, len(averages))
+    parts = np.zeros((len(averages), end // len(averages) + 1 - position), np.float32)
+    for part, (average, _) in zip(parts, averages, strict=True):
+        part[: max(0, len(average) - position)] = average[position : position + len(part)]
+    parts *= math.sqrt(settings.group_count)  # Noise then has the same moment at any count.
+    confidences = np.array([math.sqrt(min(1, weight / settings.group_count)) for _, weight in averages], np.float32)
+    selected = slice(offset, offset + end - start)
+    return parts.T.ravel()[selected], np.tile(confidences, parts.shape[1])[selected]
+
+
+class SketchLearner:
+    def __init__(
+        self,
+        model: ModelConfig,
+        training: TrainingConfig,
+        pipeline_depth: int,
+        dataset: Dataset,
+        backend: Backend,
+        *,
+        recompute_activations: bool = False,  # See `Decoder`.
+        thread_count: int = 1,  # For the work on different matrices and slices. It does not change the bits.
+        load_initial_weights: Callable[[], Mapping[str, FloatArray]] | None = None,  # By default they are random.
+        open_task_data: Callable[[DataConfig], Dataset],  # Opens `EpochSettings.data`.
+    ) -> None:
+        self.model, self.training, self.pipeline_depth = model, training, pipeline_depth
+        self.dataset, self.backend = dataset, backend
+        self._open_task_data = open_task_data
+        self._matrices, self._codec = list_matrices(model), CheckpointCodec(model, pipeline_depth)
+        self._decoder = Decoder(model, backend, recompute_activations=recompute_activations)
+        self._load_initial_weights = load_initial_weights or (lambda: create_initial_weights(model, training))
+        self._map_jobs = create_job_mapper(thread_count)
+        # A device that needs recomputation has no memory for two jobs' activations.
+        self._memory_lock = threading.Lock() if recompute_activations else contextlib.nullcontext()
+        self._get_repeated_batch = functools.cache(self._sample_shared_batch)
+        self._get_later_batch = functools.lru_cache(PREFETCHED_STEP_COUNT)(self._sample_shared_batch)  # Protocol 1.
+        self._first_factors: tuple[NDArray[Any], Arrays] | None = None  # Keyed by a `step_count` tensor.
+
+    def create_initial_checkpoint(self) -> Checkpoint:
+        return self.create_checkpoint(self._load_initial_weights(), 0)
+
+    def create_checkpoint(self, weights: Mapping[str, FloatArray], epoch: int) -> Checkpoint:
+        """Return a checkpoint with `weights`, rounded to 16 bits, and an optimizer that has taken no step."""
+        tensors: dict[str, NDArray[Any]] = {"step_count": np.zeros(1, np.int64)}
+        for axis in list_axes(self.model):
+            tensors |= create_factor(axis)
+        for name, matrices in split_weights(self.model).items():
+            weight = weights[name]
+            for matrix in matrices:
+                tensors |= encode_weights(self.model, matrix, weight)
+                tensors[f"{matrix.name}/moments"] = create_moments(matrix)
+                tensors[f"{matrix.name}/forecasts"] = np.stack([create_forecast(tensors, matrix)] * self.pipeline_depth)
+        return Checkpoint(epoch, tensors)
+
+    def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
+        if task.epoch < 1 or base.epoch != max(0, task.epoch - self.pipeline_depth):
+            raise ValueError(f"{task.epoch=} does not train on {base.epoch=} at depth {self.pipeline_depth}")
+        if residual and residual.epoch != task.epoch - 1:
+            raise ValueError(f"{residual.epoch=} is not the epoch before {task.epoch=}")
+        base, settings = self._add_first_factors(base, task.settings), task.settings
+        batches = self._sample_task_batches(task)
+        with self._memory_lock:
+            results = self._train_matrices(base, task, residual, batches)
+        sketch = np.concatenate([result.sketch for result in results])
+        slices = self._map_jobs(
+            lambda index: encode_slice(settings, sketch[index :: settings.slice_count], settings.sketch_slice_bytes),
+            range(settings.slice_count),
+        )
+        tensors = {name: tensor for result in results for name, tensor in result.residual_tensors.items()}
+        change_hash = hashlib.sha256(b"".join(result.change_digest for result in results)).digest()
+        return Update(change_hash, tuple(slices), Residual(task.epoch, tensors), task.commitment_salt)
+
+    def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
+        byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
+        return encode_slice(settings, self._average_slices(settings, [inputs])[0][0], byte_limit)
+
+    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
+        step_count = checkpoint.tensors["step_count"].item()
+        steps = *range(step_count, step_count + PREFETCHED_STEP_COUNT), *rules.REPEATED_STEPS
+        for step_index in filter(rules.has_shared_batch, steps):
+            self._get_shared_batch(step_index, settings)
+
+    def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
+        step_count = parent.tensors["step_count"]
+        if not rules.has_shared_batch(step_index := step_count.item()):
+            return {}
+        # The first tasks need these factors too. Empty deltas pass `step_count` on, together with the weights.
+        if (cached := self._first_factors) and cached[0] is step_count:
+            return cached[1]
+        tokens = self._get_shared_batch(step_index, settings)
+        sample_index = rules.count_earlier_shared_batches(step_index)
+        with self._memory_lock:
+            factors = compute_factors(self._decoder, parent.tensors, tokens, sample_index, self._map_jobs)
+        if step_index == 0 or step_index > self.pipeline_depth:
+            self._first_factors = None if step_index else (step_count, factors)
+        return factors
+
+    def apply_delta(
+        self, parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
+    ) -> Checkpoint:
+        if len(delta) not in (0, settings.slice_count):
+            raise ValueError(f"the delta has {len(delta)} slices; expected none or {settings.slice_count=}")
+        averages = self._average_slices(settings, delta)
+        tensors = dict(parent.tensors)
+        if any(weight for _, weight in averages):
+            factors = self.refresh_factors(parent, settings) if factors is None else factors
+            parent = self._add_first_factors(parent, settings)
+            tensors = {**parent.tensors, **factors, "step_count": parent.tensors["step_count"] + 1}
+            for results in self._step_matrices(parent, settings, averages):
+                tensors |= results
+        for matrix in self._matrices:
+            name = f"{matrix.name}/forecasts"
+            tensors[name] = np.concatenate([tensors[name][1:], create_forecast(tensors, matrix)[None]])
+        return Checkpoint(parent.epoch + 1, tensors)
+
+    def serialize_checkpoint(self, checkpoint: Checkpoint) -> Iterator[bytes | memoryview]:
+        return self._codec.encode_checkpoint(checkpoint)
+
+    def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
+        return self._codec.decode_checkpoint(chunks)
+
+    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]:
+        return view_weights(self.model, checkpoint.tensors)
+
+    def compute_validation_loss(
+        self, weights: Mapping[str, FloatArray], sequence_count: int = VALIDATION_SEQUENCE_COUNT
+    ) -> float:
+        tokens = self.dataset.get_validation_batch(sequence_count, self.model.sequence_length)
+        with self._memory_lock:
+            return self._decoder.compute_loss(self._decoder.upload_weights(weights), tokens)
+
+    def _get_shared_batch(self, step_index: int, settings: EpochSettings) -> IntegerArray:
+        step_index = rules.get_batch_step(step_index, settings)
+        return (self._get_repeated_batch if step_index < rules.REPEATED_STEPS.stop else self._get_later_batch)(
+            step_index
+        )
+
+    def _sample_shared_batch(self, step_index: int) -> IntegerArray:
+        count = rules.count_shared_sequences(self.model, self.training)
+        if step_index == 0:
+            count = max(count, rules.get_micro_batch_size(self.model, self.training))
+        request = b"shared/%d/%d" % (self.training.seed, step_index), count, self.model.sequence_length
+        return self.dataset.sample_batch(*request)
+
+    def _sample_task_batches(self, task: Task) -> list[IntegerArray]:
+        """Return the batch of each local step."""
+        arguments = self.model, self.training, task.settings, task.epoch
+        count = rules.list_trained_row_counts(*arguments)[task.group]
+        step_count = rules.derive_hyperparameters(self.model, self.training, task.settings).local_step_count
+        shape = rules.list_consumed_row_counts(*arguments), self.model.sequence_length
+        dataset = self._open_task_data(task.settings.data) if task.settings.data else self.dataset
+        tokens = dataset.sample_task_batch(task.batch_seed, task.first_sequence_index, task.group, *shape)
+        return np.array_split(tokens[:count], min(count, step_count))
+
+    def _add_first_factors(self, checkpoint: Checkpoint, settings: EpochSettings) -> Checkpoint:
+        """A checkpoint is created without training data, so it lacks its factors until its first step."""
+        if checkpoint.tensors["step_count"].item():
+            return checkpoint
+        tensors = {**checkpoint.tensors, **self.refresh_factors(checkpoint, settings)}
+        for matrix in self._matrices:
+            tensors[f"{matrix.name}/forecasts"] = np.stack([create_forecast(tensors, matrix)] * self.pipeline_depth)
+        return Checkpoint(checkpoint.epoch, tensors)
+
+    def _train_matrices(
+        self, base: Checkpoint, task: Task, residual: Residual | None, batches: Sequence[IntegerArray]
+    ) -> list[MatrixResult]:
+        hyperparameters = rules.derive_hyperparameters(self.model, self.training, task.settings)
+        share = rules.compute_rate_share(self.model, self.training, task.settings, task.epoch)
+        rate = hyperparameters.local_rate * share
+        residual_tensors = residual.tensors if residual else {}
+        context = TaskContext(
+            self.backend,
+            base.tensors,
+            task,
+            residual_tensors,
+            hyperparameters,
+            rules.get_private_format(self.model),
+            len(batches),
+            self.pipeline_depth,
+        )
+        trainers: dict[Matrix, MatrixTrainer] = {}
+        results: dict[Matrix, MatrixResult] = {}
+        tensors: dict[str, Tensor] = dict(base.tensors)
+        pending_jobs = PendingJobs(self._map_jobs)
+
+        def start_matrix(schedule: MatrixSchedule) -> None:
+            matrix = schedule.matrix
+            scale = rules.ROLES[matrix.role].local_rate * rules.get_width_scale(self.model, matrix.role)
+            trainers[matrix] = MatrixTrainer(context, schedule, rate * scale)
+            tensors[f"{matrix.name}/codes"] = trainers[matrix].compute_codes()
+
+        def consume_gradient(is_last: bool, name: str, gradient: Tensor) -> None:
+            def train_matrix(matrix: Matrix) -> None:
+                trainers[matrix].add_gradient(gradient.reshape(-1, matrix.columns.length)[matrix.row_range], is_last)
+                tensors[f"{matrix.name}/codes"] = None if is_last else trainers[matrix].compute_codes()
+                if is_last:
+                    results[matrix] = trainers.pop(matrix).finish_task()
+
+            pending_jobs.start_jobs(train_matrix, split_weights(self.model)[name])
+
+        list(self._map_jobs(start_matrix, create_schedules(self.model, base, task.settings, task.epoch)))
+        for index, tokens in enumerate(batches):
+            if task.is_cancelled():
+                raise TaskCancelledError(f"the task of epoch {task.epoch} was cancelled before step {index}")
+            micro_batch_count = -(-len(tokens) // rules.get_micro_batch_size(self.model, self.training))
+            self._decoder.stream_gradients(
+                WeightView(self.model, self.backend, tensors),
+                tokens,
+                functools.partial(consume_gradient, index == len(batches) - 1),
+                micro_batch_size=-(-len(tokens) // micro_batch_count),
+            )
+            pending_jobs.wait_for_jobs()
+        return [results[matrix] for matrix in self._matrices]
+
+    def _average_slices(self, settings: EpochSettings, delta: Delta) -> list[tuple[FloatArray, int]]:
+        """Return for each slice the robust average of its valid inputs, and the number of groups in them."""
+        payloads = [payload for inputs in delta for payload, _ in inputs]
+        decoded = dict(zip(payloads, self._map_jobs(functools.partial(decode_slice, settings), payloads), strict=True))
+
+        def average_inputs(inputs: Sequence[WeightedSlice]) -> tuple[FloatArray, int]:
+            if not (valid := [item for item in inputs if item.weight > 0 and decoded[item.payload]]):
+                return np.zeros(0, np.float32), 0
+            weights = [min(item.weight, settings.group_count) for item in valid]
+            return compute_robust_average([decoded[item.payload] for item in valid], weights), sum(weights)
+
+        return list(self._map_jobs(average_inputs, delta))
+
+    def _step_matrices(
+        self, parent: Checkpoint, settings: EpochSettings, averages: Sequence[tuple[FloatArray, int]]
+    ) -> Iterable[Arrays]:
+        epoch, hyperparameters = parent.epoch + 1, rules.derive_hyperparameters(self.model, self.training, settings)
+        schedules = create_schedules(self.model, parent, settings, epoch)
+        selections = list(self._map_jobs(lambda schedule: schedule.select_coefficients(epoch), schedules))
+        ends = np.cumsum([len(selection.indices) for selection in selections])
+        share = rules.compute_rate_share(self.model, self.training, settings, epoch)
+        rate = hyperparameters.rate * share
+        decay = min(1.0, rate * share * hyperparameters.weight_decay)
+
+        def apply_part(index: int) -> Arrays:
+            role, start = self._matrices[index].role, ends[index] - len(selections[index].indices)
+            delta = MatrixDelta(
+                schedules[index], selections[index], *_interleave_slices(settings, averages, start, ends[index])
+            )
+            scale = rules.ROLES[role].rate * rules.get_width_scale(self.model, role)
+            return step_matrix(
+                self.backend, parent, delta, hyperparameters, rate * scale, decay * rules.ROLES[role].weight_decay
+            )
+
+        return self._map_jobs(apply_part, range(len(schedules)))
