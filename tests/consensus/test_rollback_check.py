@@ -77,7 +77,7 @@ def test_node_signs_only_if_its_log_covers_the_votes_that_aggregators_hold(disk,
     simulation, host = pause_after_snapshot(seed)
     simulation.restart_process(host, disk)
     core = host.process.core
-    may_sign = simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.may_sign, 60)
+    may_sign = simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.voter.may_sign, 60)
     assert core.ledger.is_caught_up and may_sign == core._votes.has_log() == (disk == "intact")
 
 
@@ -88,7 +88,7 @@ def test_forged_report_does_not_discard_a_vote_log(monkeypatch):
     monkeypatch.setattr(ConsensusService, "_create_signature_report", lambda *_: SignatureReport(2**30, (vote,)))
     simulation.restart_process(host, "intact")
     core = host.process.core
-    assert simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.may_sign, 60)
+    assert simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.voter.may_sign, 60)
 
 
 def test_member_that_joined_after_the_snapshot_can_prove_the_rollback():

@@ -52,6 +52,6 @@ def test_leader_that_restarts_signs_no_second_template(simulation, leader):
     simulation.start_process(leader)
     simulation.advance_time(0)
     core, templates = leader.process.core, []
-    core.consensus.instance.may_sign = True
+    core.consensus.instance.voter.may_sign = True
     core.consensus.instance.sign_template(4, bytes(32), templates.append)
     assert list(core.outbox.take_effects()) == templates == []

@@ -317,8 +317,8 @@ def test_timeouts_of_over_a_third_do_not_end_the_wait_for_a_task(mesh):
     instance = mesh.host.process.core.consensus.instance
     timeouts = mesh.create_certificate(Kind.TIMEOUT, VIEWS_PER_ROUND - 1, None, REGISTRY_SIZE - QUORUM + 1)
     mesh.deliver_message(mesh.peers[0], replace(timeouts, topic=replace(timeouts.topic, group=PARTIAL_TIMEOUT_GROUP)))
-    assert (instance.view, instance.is_ready) == (0, False)
-    while not instance.is_ready:
+    assert (instance.view, instance.pacemaker.is_ready) == (0, False)
+    while not instance.pacemaker.is_ready:
         assert mesh.scheduler.now < 1000
         mesh.scheduler.advance_time(0.1)
     assert instance.view == VIEWS_PER_ROUND - 1

@@ -1,4 +1,4 @@
-"""An exhaustive model of P2: the rules of consensus/hotstuff.py and node/vote_store.py, across a registry change.
+"""An exhaustive model of P2: the rules of consensus/voter.py and node/vote_store.py, across a registry change.
 
 Every leader is hostile, hostile nodes sign everything, and messages take any time. Timeouts and unsynced locks only
 forbid votes, so the model omits them, and a restart with an intact disk changes nothing. A view without a leader

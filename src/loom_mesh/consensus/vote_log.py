@@ -29,3 +29,6 @@ class VoteLog(Record, frozen=True):
     def last_view(self) -> int:
         """The last view of the current round."""
         return self.view - self.view % VIEWS_PER_ROUND + VIEWS_PER_ROUND - 1
+
+    def permits_block(self, digest: bytes) -> bool:
+        return self.lock is None or self.lock.digest == digest

@@ -9,7 +9,7 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import apply_manifest, compute_weights_root
 from loom_mesh.chain.records import Attendance, Block, Certificate, Kind, Presence, Topic, hash_block
 from loom_mesh.chain.transition import hash_manifest
-from loom_mesh.consensus.hotstuff import expand_proposal
+from loom_mesh.consensus.proposals import expand_proposal
 from loom_mesh.exchange.channel import PARENT_GRACE
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer

@@ -1,0 +1,112 @@
+"""When the views of one epoch open and expire. It decides which vote a node tries next, and `Voter` whether it may.
+
+Local timers open the views of a round. After the last, the node signs a timeout, but can still finish any view.
+"""
+
+import math
+from collections.abc import Callable
+
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum
+from loom_mesh.consensus.aggregator_choice import AggregatorChoice
+from loom_mesh.consensus.effects import ViewEntered
+from loom_mesh.consensus.proposals import ProposalTable
+from loom_mesh.consensus.voter import Voter
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
+MAX_TIMEOUT_EXPONENT = 12
+STALL_EPOCH_COUNT = 2
+
+
+class Pacemaker:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        voter: Voter,
+        proposals: ProposalTable,
+        aggregators: AggregatorChoice,
+        on_view_expired: Callable[[], None],
+    ) -> None:
+        self._outbox, self._voter, self._proposals, self._aggregators = outbox, voter, proposals, aggregators
+        self._timers, self._on_view_expired = Timers(outbox), on_view_expired
+        self._view_time = self._block_time = outbox.time()  # When the view opened, and since when votes are possible.
+        self._has_timer = False
+        # Timeouts that are too short for any leader would otherwise finalize only default blocks.
+        self._timeout_exponent = aggregators.failed_round_count // 2
+        self.local, self.view = local, voter.log.view
+        self.is_ready = bool(voter.log.view or voter.log.lock)  # The view timer runs.
+        self.held_share = 1.0  # Of the delta's parts, when the wait for them ended.
+        self.min_commit_time = -math.inf  # No commit vote is cast earlier.
+        registry = local.state.registry
+        self.newcomer_count = len(set(registry).difference(*local.state.assignments[0].era.groups))
+        self._needs_newcomers = self.newcomer_count > (len(registry) - compute_quorum(len(registry))) // 2
+
+    def close(self) -> None:
+        self._timers.close()
+
+    def find_active_view(self) -> int | None:
+        return self._proposals.find_active_view(self._voter.log, self.view)
+
+    def get_timeout_factor(self) -> float:
+        return TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
+
+    def compute_stall_time(self, factor: float = 1.0) -> float:
+        """Return when the open view is overdue."""
+        return self._compute_deadline() + STALL_EPOCH_COUNT * factor * self.local.timing.epoch_seconds
+
+    def handle_delta_due(self, held_share: float) -> None:
+        """No view expires until `restart_timer`."""
+        self.is_ready, self.held_share = True, held_share
+        self._view_time = self._block_time = math.inf
+
+    def enable_timer(self, restarts_last_view: bool = False) -> None:
+        if not self._has_timer or (restarts_last_view and self.view >= self._voter.log.last_view):
+            self._has_timer = True
+            self.restart_timer()
+
+    def restart_timer(self) -> None:
+        self._view_time = self._block_time = self._outbox.time()
+        self.schedule_timeout()
+
+    def open_view(self, view: int) -> None:
+        self._view_time = self._outbox.time()
+        if view != self.view and not self._timers.is_closed:
+            self.view = view
+            self._outbox.emit(ViewEntered(view))
+            self._outbox.record_event("view_changed", epoch=self._voter.log.epoch, view=view)
+
+    def record_block(self) -> None:
+        """Votes in the active view are possible from now on."""
+        self._block_time = self._outbox.time()
+
+    def schedule_timeout(self) -> None:
+        # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
+        delay = self._compute_deadline() - self._outbox.time()
+        if self.is_ready and self._has_timer and delay < math.inf:
+            self._timers.cancel("view")
+            self._timers.schedule("view", max(0, delay), self._on_view_expired)
+
+    def _compute_deadline(self) -> float:
+        timing, active_view, factor = self.local.timing, self.find_active_view(), self.get_timeout_factor()
+        node_count, assignment = len(self.local.state.registry), self.local.state.assignments[0]
+        phase_seconds = factor * (timing.estimate_phase_seconds(node_count) + timing.hop_seconds)
+        spread_seconds = factor * timing.spread_seconds
+        if self.view in self._proposals.rejected_views:
+            proposal_seconds = 0.0
+        elif self.held_share or not assignment.has_task:  # Without a task, each node's own timer ends the wait.
+            proposal_seconds = spread_seconds + phase_seconds
+        else:  # The mesh has just started or resumed, so a proposal may need new paths through NAT.
+            is_mostly_public = 2 * len(self._aggregators.relays) > node_count
+            proposal_seconds = spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
+        deadline = self._view_time + proposal_seconds
+        if active_view == self._voter.log.lock_view:
+            return max(deadline, max(self._block_time, self.min_commit_time) + 5 * phase_seconds)
+        if active_view is not None:
+            if self._needs_newcomers:  # They request the data only once they have the proposal.
+                byte_count = assignment.era.exchange.delta_inbound_bytes + self.local.plan.body_bytes
+                spread_seconds += 2 * (phase_seconds + timing.estimate_transfer_seconds(byte_count))
+            return max(deadline, self._block_time + 1.5 * spread_seconds + 3.5 * phase_seconds)
+        return deadline
