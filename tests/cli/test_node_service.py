@@ -87,7 +87,7 @@ def test_pause_cancels_the_training(run_loom, monkeypatch):
     monkeypatch.setattr(runtime.NodeCore, "leave_mesh", lambda core: None)
     monkeypatch.setattr(runtime.NodeCore, "has_left", True)
     run_loom("node --genesis genesis.json --device numpy --no-api --outbound-only --listen 127.0.0.1:0")
-    assert cores[0]._trainer._is_stopped
+    assert cores[0].services.trainer._is_stopped
 
 
 @pytest.mark.parametrize("is_signaled", [False, True])

@@ -78,7 +78,7 @@ def test_node_signs_only_if_its_log_covers_the_votes_that_aggregators_hold(disk,
     simulation.restart_process(host, disk)
     core = host.process.core
     may_sign = simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.voter.may_sign, 60)
-    assert core.ledger.is_caught_up and may_sign == core._votes.has_log() == (disk == "intact")
+    assert core.ledger.is_caught_up and may_sign == core.services.votes.has_log() == (disk == "intact")
 
 
 def test_forged_report_does_not_discard_a_vote_log(monkeypatch):
@@ -103,9 +103,9 @@ def test_member_that_joined_after_the_snapshot_can_prove_the_rollback():
     for host in hosts:
         simulation.restart_process(host, "old")
     core, peer = hosts[0].process.core, Peer(later_core.local.key.transport_key)
-    assert simulation.run_until(lambda: core._rollback_check.is_running)
+    assert simulation.run_until(lambda: core.signing.is_checking_rollback)
     certificate = simulation.monitor.chain[core.tip.state.epoch + 1].entry.certificate
-    for message in (later_core._tickets._proof, Poll(1, 8), certificate):
+    for message in (later_core.services.tickets._proof, Poll(1, 8), certificate):
         core.handle_message(peer, msgspec.msgpack.encode(message))
     assert not simulation.run_until(lambda: list_forks(simulation), 120)
 

@@ -53,14 +53,14 @@ def stop_cleanly(simulation, hosts):
 
 def drop_weight_chunks(monkeypatch, core):
     """`core` then receives no delta and no snapshot, but still the ledger entries."""
-    route_message = core._route_message
+    route_message = core.router.route_message
 
     def filter_message(peer, payload):
         message = decode_message(payload)
         if not isinstance(message, Chunk) or message.key.stream == Stream.ENTRY:
             route_message(peer, payload)
 
-    monkeypatch.setattr(core, "_route_message", filter_message)
+    monkeypatch.setattr(core.router, "route_message", filter_message)
 
 
 def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):

@@ -166,7 +166,7 @@ def test_data_error_ends_with_the_last_task():
     core = simulation.hosts[0].process.core
     submit_change(simulation, ChangeTraining(is_paused=True))
     assert simulation.run_to_epoch(15) and not core.get_status().has_task
-    core._trainer.data_error = "status 503"
+    core.services.trainer.data_error = "status 503"
     assert simulation.run_to_epoch(17)
     assert core.get_status().data_error is None
 
@@ -188,9 +188,10 @@ def test_intact_vote_log_is_not_reported_as_lost_after_a_restart_of_all_nodes():
     while simulation.monitor.latest_state.epoch < 14:
         simulation.advance_time(0.1)
         for host in simulation.hosts[:-1]:
-            host.process.core._finalization_time -= 100  # The rollback check outlasts three epochs of a fast mesh.
+            # The rollback check outlasts three epochs of a fast mesh.
+            host.process.core.services.finalization_time -= 100
             reasons.add(host.process.core.get_status().stall_reason or "")
-            host.process.core._finalization_time += 100
+            host.process.core.services.finalization_time += 100
     assert not any("was lost" in reason for reason in reasons) and any("rolled back" in reason for reason in reasons)
 
 
@@ -236,7 +237,7 @@ def test_restarted_node_does_not_deny_a_task_that_it_computed():
     simulation.restart_process(host, "intact")
     core = host.process.core
     epoch = max(core.membership._log.results)
-    core._trainer.start_next_task = core.membership._send_claims = lambda: None
+    core.services.trainer.start_next_task = core.membership._send_claims = lambda: None
     assert simulation.run_until(lambda: epoch in core.get_status().credit_refusals)
     assert "did not run" not in core.get_status().credit_refusals[epoch]
 
@@ -244,8 +245,8 @@ def test_restarted_node_does_not_deny_a_task_that_it_computed():
 def test_expired_account_without_a_ticket_is_no_observer(monkeypatch):
     core = create_simulation().admit_host().process.core
     account = ExpiredAccount(hash_public_key(core.local.key.public_key), 16, False)
-    core._reporter._settings = dataclasses.replace(core.settings, ticket=None)
-    core._reporter._get_phase = lambda *arguments: "registering"
+    core.services.reporter._settings = dataclasses.replace(core.settings, ticket=None)
+    core.services.reporter._get_phase = lambda *arguments: "registering"
     assert "only observes" in core.get_status().stall_reason
     monkeypatch.setattr(ChainState, "find_expired_account", {account.key_hash: account}.get)
     assert core.get_status().stall_reason is None
@@ -270,7 +271,7 @@ def test_newcomer_in_a_paused_mesh_is_not_told_that_it_lost_a_vote_log():
     simulation.advance_time(60.1)
     core = simulation.hosts[-1].process.core
     assert simulation.run_until(lambda: core.get_status().phase == "registering")
-    core._votes._log = None  # As after `loom node --invitation`, which creates a key and no log.
+    core.services.votes._log = None  # As after `loom node --invitation`, which creates a key and no log.
     for host in simulation.hosts[:3]:
         simulation.stop_process(host)
     simulation.advance_time(60)

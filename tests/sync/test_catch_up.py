@@ -171,7 +171,7 @@ def test_repeated_replies_of_one_peer_are_no_majority(restart_with_empty_disk):
     simulation.run_to_epoch(3)
     joiner = simulation.admit_host()
     restart_with_empty_disk(simulation, joiner)
-    poller = joiner.process.core._poller
+    poller = joiner.process.core.services.poller
     peer = joiner.settings.bootstrap_peers[0]
     for nonce in range(3):
         poller._send_times[peer.transport_key, nonce] = 0
@@ -239,6 +239,6 @@ def test_confirmations_of_epoch_zero_do_not_confirm_epoch_one(restart_with_empty
         if node_id == 4:
             core.ledger.append_entry(simulation.monitor.chain[1].entry)
         peer = core.local.get_peer(node_id)
-        core._poller._send_times[peer.transport_key, 0] = core.outbox.time()
-        core._poller.handle_reply(peer, PollReply(0, 0, None))
+        core.services.poller._send_times[peer.transport_key, 0] = core.outbox.time()
+        core.services.poller.handle_reply(peer, PollReply(0, 0, None))
     assert not core.ledger.is_caught_up

@@ -53,22 +53,22 @@ def test_founder_on_its_own_chain_stops_and_the_mesh_continues():
     queue = []
     for index, core in enumerate(cores):
         core.outbox.send_to_peer = lambda peer, message, *_, index=index: queue.append((index, message))
-    cores[0]._forks._timers.cancel("comparison")
-    cores[0]._forks.handle_claim(peers[1], epoch, 1.0)
+    cores[0].services.forks._timers.cancel("comparison")
+    cores[0].services.forks.handle_claim(peers[1], epoch, 1.0)
 
     def exchange_comparisons():
         for _ in range(40):
             messages, queue[:] = list(queue), []
             for index, message in messages:
                 if isinstance(message, ChainComparison):
-                    cores[1 - index]._forks.handle_comparison(peers[index], message, 1.0)
+                    cores[1 - index].services.forks.handle_comparison(peers[index], message, 1.0)
                     cores[1 - index].apply_effects()
             simulation.advance_time(0.2)
             other_simulation.advance_time(0.2)
 
     with pytest.raises(ChainError, match="the run has forked"):
         exchange_comparisons()
-    assert [core._forks.has_found_fork for core in cores] == [False, True]
+    assert [core.services.forks.has_found_fork for core in cores] == [False, True]
     assert any(event.name == "fork_detected" for event in simulation.monitor.records.events)
 
 

@@ -189,7 +189,7 @@ def test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays(monkeypat
         simulation.restart_process(newcomer, "intact")
         assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + RETURN_NOTICE_EPOCHS + 1)
     for founder in founders:
-        if not founder.process.core._sync.explain_handover_wait():
+        if not founder.process.core.services.sync.explain_handover_wait():
             founder.process.core.membership.leave_mesh()
     assert stop_hosts(simulation, founders)
     assert count_min_delta_holders(simulation, [newcomer]) == rechecks_leavers
@@ -221,7 +221,7 @@ def test_epochs_with_one_holder_are_handed_over_again_if_a_leaver_returns_during
         simulation.restart_process(returning, "intact")
         assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + RETURN_NOTICE_EPOCHS + 1)
     for founder in founders:
-        if not founder.process.core._sync.explain_handover_wait():
+        if not founder.process.core.services.sync.explain_handover_wait():
             founder.process.core.membership.leave_mesh()
     assert stop_hosts(simulation, founders)
     assert count_min_delta_holders(simulation, [staying, returning]) == 2

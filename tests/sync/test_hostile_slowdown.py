@@ -20,7 +20,7 @@ def start_mesh(public_count):
 def record_slow_epochs(monkeypatch, simulation, attacker_index, epoch_count):
     """Return for each epoch whether an honest voter delayed its commit vote."""
     observer = next(host for host in simulation.hosts if host.index != attacker_index)
-    voter, flags = observer.process.core._sync.backpressure, []
+    voter, flags = observer.process.core.services.sync.backpressure, []
     voter._max_token_count, open_epoch = 10, voter.open_epoch
 
     def record_epoch(local):

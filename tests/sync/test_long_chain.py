@@ -136,13 +136,13 @@ def test_newcomer_with_one_live_peer_queries_no_departed_founder(monkeypatch):
     def handle_unless_departed(core, peer, payload):
         if peer.transport_key != joiner_key or core.local.key.transport_key == live_key:
             handle_message(core, peer, payload)
-        elif joiner.process.core._sync._sources.claimants:
+        elif joiner.process.core.services.sync._sources.claimants:
             lost_messages.append(decode_message(payload))
 
     monkeypatch.setattr(NodeCore, "handle_message", handle_unless_departed)
     with monkeypatch.context() as patch:
         patch.setattr(SyncServer, "handle_request", lambda *_: True)  # Other newcomers hold its slots.
-        assert simulation.run_until(lambda: joiner.process.core._sync._sources.claimants)
+        assert simulation.run_until(lambda: joiner.process.core.services.sync._sources.claimants)
         assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
         lost_messages.clear()
         assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 4)

@@ -12,10 +12,10 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 
 
 def scale_estimate(host, factor):
-    estimator = host.process.core._estimator
+    estimator = host.process.core.services.estimator
     timing = estimator.estimate_timing()
     estimator.estimate_timing = lambda: dataclasses.replace(timing, min_epoch_seconds=factor * timing.min_epoch_seconds)
-    host.process.core._update_timing()
+    host.process.core.services.publish_timing()
 
 
 @pytest.mark.parametrize(
@@ -30,14 +30,14 @@ def test_cut_off_node_confirms_no_base_that_is_three_epochs_behind(epoch, own_fa
     simulation = Simulation(create_small_config(node_count=7, training_seconds=20))
     host, *other_hosts = simulation.hosts
     core = host.process.core
-    assert simulation.run_until(lambda: core.tip.state.epoch == epoch) and core._is_base_current(epoch)
+    assert simulation.run_until(lambda: core.tip.state.epoch == epoch) and core.services.is_base_current(epoch)
     core.handle_message = lambda peer, payload: None
     scale_estimate(host, own_factor)
     for other in other_hosts:
         scale_estimate(other, other_factor)
         other.job_duration_factor = other_factor
     assert simulation.run_to_epoch(epoch + 3)
-    assert not core._is_base_current(epoch)
+    assert not core.services.is_base_current(epoch)
 
 
 def test_three_of_seven_declarations_do_not_move_the_pace_and_protocol_1_has_none():

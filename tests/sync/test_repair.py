@@ -99,7 +99,7 @@ def test_unobtainable_share_is_not_stored_as_complete_and_is_fetched_once_a_hold
     joiner = simulation.admit_host()
     core = joiner.process.core
     assert simulation.run_until(lambda: list_event_epochs(simulation, joiner, "repair_failed"))
-    assert simulation.run_until(lambda: not core._sync.history.lacks_ledger_share())
+    assert simulation.run_until(lambda: not core.services.sync.history.lacks_ledger_share())
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
     assert core.archive.read_value(SHARE_EPOCH_KEY, int) is None
     assert core.get_status().lacks_history
@@ -178,7 +178,7 @@ def test_no_node_is_assigned_more_deltas_than_the_planned_disk_holds():
 
 def test_departure_waits_for_over_a_third_of_a_large_registry(request):
     simulation = start_mesh(1)
-    handover, draw_bytes = simulation.hosts[0].process.core._sync._handover, random.Random(0).randbytes
+    handover, draw_bytes = simulation.hosts[0].process.core.services.sync._handover, random.Random(0).randbytes
     peers = [draw_bytes(32) for _ in range(399)]
     handover._list_peers = lambda: peers
     request.applymarker(

@@ -125,7 +125,7 @@ def test_newcomer_lacks_history_until_it_holds_the_retired_run_despite_false_sum
     simulation = migrate_mesh(monkeypatch, old)
     false_summary = run_summary.create_summary(old.hosts[0].process.core.archive, create_predecessor(old, 20))
     for host in simulation.hosts[1:]:
-        host.process.core._sync._retired_run._summary_chunks = run_summary.split_summary(false_summary)
+        host.process.core.services.sync._retired_run._summary_chunks = run_summary.split_summary(false_summary)
     assert wait_for_registration(simulation, joiner := simulation.admit_host())
     assert simulation.run_until(lambda: not joiner.process.core.get_status().lacks_history)
     assert count_min_holders([joiner], old) == 1
@@ -284,7 +284,7 @@ def test_part_in_pieces_arrives_although_a_source_forges_pieces(monkeypatch, is_
     """A silent source sends only the first piece, so that an honest one completes the invalid part."""
     simulation, old = continue_run_with_huge_parts(monkeypatch, holder_count=2)
     forger, holder, *others = simulation.hosts
-    servers = [host.process.core._sync._retired_run.epochs.server._server for host in (forger, holder)]
+    servers = [host.process.core.services.sync._retired_run.epochs.server._server for host in (forger, holder)]
     read_chunk, read_honest_chunk = (server._read_chunk for server in servers)
     forged_keys = []
 

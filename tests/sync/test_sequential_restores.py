@@ -53,7 +53,7 @@ def test_status_permits_no_further_restore_while_a_restored_member_abstains():
     simulation = start_mesh(6)
     simulation.restart_process(host := simulation.hosts[0], "empty")
     assert simulation.run_until(lambda: is_restore_permitted(host))
-    assert host.process.core._votes.has_log()
+    assert host.process.core.services.votes.has_log()
 
 
 def test_status_permits_no_restore_after_a_snapshot_until_the_passed_deltas_are_fetched():
@@ -106,7 +106,7 @@ def test_lost_retired_run_delays_a_registration_only_once(monkeypatch):
     """A peer's query restarts the download of the summary, and any peer can send one."""
     monkeypatch.setattr(test_retired_runs, "LAST_EPOCH", 2)
     simulation = test_retired_runs.migrate_mesh(monkeypatch, start_mesh(2), holder_count=0)
-    sync = simulation.hosts[0].process.core._sync
+    sync = simulation.hosts[0].process.core.services.sync
     assert simulation.run_until(lambda: not sync.lacks_ledger_share())
     sync.handle_retired_message(
         simulation.hosts[1].settings.key.transport_key, RetiredRunMessage(0, CustodyQuery(False, (), ()))

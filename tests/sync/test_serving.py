@@ -133,7 +133,7 @@ def test_node_with_an_inflated_latency_estimate_catches_up():
     simulation = Simulation(create_small_config(node_count=8, loss_fraction=0.05))
     simulation.run_to_epoch(30)
     joiner = simulation.admit_host()
-    joiner.process.core._estimator.record_task(seconds=200)  # A task that spanned a pause.
+    joiner.process.core.services.estimator.record_task(seconds=200)  # A task that spanned a pause.
     assert wait_for_registration(simulation, joiner)
 
 
@@ -192,8 +192,8 @@ def test_server_sends_one_slice_to_one_peer_at_most_twice_per_epoch():
     core = simulation.hosts[0].process.core
     epoch, peer = core.tip.state.epoch, core.local.get_peer(1)
     key = ChunkKey(Stream.DELTA, epoch, list_part_digests(core.archive.read_entry(epoch).manifest)[0])
-    core._sync.server._is_voting = lambda peer: False  # A node that misses heartbeats has no limit as a voter.
+    core.services.sync.server._is_voting = lambda peer: False  # A node that misses heartbeats has no limit as a voter.
     for _ in range(8):
-        core._sync.server.handle_request(peer.transport_key, ChunkRequest(key, ChunkAction.SEND))
+        core.services.sync.server.handle_request(peer.transport_key, ChunkRequest(key, ChunkAction.SEND))
     messages = [effect.message for effect in core.outbox.take_effects() if isinstance(effect, SendMessage)]
     assert sum(isinstance(message, Chunk) for message in messages) == 2

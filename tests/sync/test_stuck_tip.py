@@ -104,7 +104,7 @@ def test_node_names_unobtainable_adopted_weights_and_takes_a_later_snapshot(monk
     simulation = schedule_adoption(monkeypatch)
     host = simulation.hosts[0]
     core = host.process.core
-    channel = core._sync.weights._channel
+    channel = core.services.sync.weights._channel
     fetch_blob = channel.fetch_blob
     channel.fetch_blob = lambda epoch, *arguments: None if epoch == SOURCE_EPOCH else fetch_blob(epoch, *arguments)
     assert simulation.run_until(lambda: core.get_status().stall_reason, 3000)

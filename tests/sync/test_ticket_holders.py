@@ -24,7 +24,7 @@ def submit_proof(simulation, name):
     run_id, key = simulation.genesis.run_id, simulation._create_key(name)
     invitation = create_invitation(run_id, simulation._admission_key, bytes(32), EXPIRY_EPOCH)
     proof = invitation.sign_identity(run_id, Identity(key.public_key, key.transport_key, ""))
-    tickets = simulation.hosts[0].process.core._tickets
+    tickets = simulation.hosts[0].process.core.services.tickets
     tickets.handle_proof(Peer(key.transport_key), TicketProof(key.public_key, invitation.admission, proof))
     return key, proof
 
@@ -32,7 +32,7 @@ def submit_proof(simulation, name):
 @pytest.mark.parametrize("change", ["revoke", "remove", "expiry", "admission key"])
 def test_holder_loses_access_with_its_credential(simulation, change):
     core, (key, proof) = simulation.hosts[0].process.core, submit_proof(simulation, "newcomer")
-    tickets, state, key_hash = core._tickets, core.local.state, hash_public_key(key.public_key)
+    tickets, state, key_hash = core.services.tickets, core.local.state, hash_public_key(key.public_key)
     assert tickets.is_admitted(key.transport_key)
     fields = {
         "revoke": {"used_invitations": {proof.invitation_id: EXPIRY_EPOCH}},
@@ -47,7 +47,7 @@ def test_holder_loses_access_with_its_credential(simulation, change):
 
 
 def test_third_key_of_an_invitation_replaces_only_a_silent_one(simulation):
-    tickets = simulation.hosts[0].process.core._tickets
+    tickets = simulation.hosts[0].process.core.services.tickets
     active, abandoned = (submit_proof(simulation, name)[0] for name in ("active", "abandoned"))
     simulation.advance_time(60)
     assert tickets.is_admitted(active.transport_key)

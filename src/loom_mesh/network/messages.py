@@ -24,8 +24,7 @@ from loom_mesh.chain.records import (
     Signature,
     Topic,
 )
-from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkAction, ChunkLease, ChunkRequest, ChunkStatus
+from loom_mesh.network.chunks import Chunk, ChunkLease, ChunkRequest, ChunkStatus
 
 FINGERPRINT_BYTES = 4
 CLAIM_PROOF_BYTES = 8
@@ -302,20 +301,6 @@ Message: TypeAlias = (
 )
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
-
-
-def get_throttled_account(message: Message | PieceMessage | None) -> TrafficAccount | None:
-    """Return the receiver's account that must be open for `message`. Votes, replies and pushes need none."""
-    match message:
-        case RetiredRunMessage() | PieceMessage():
-            return get_throttled_account(message.message)
-        case Poll() | ChainComparison() | ViewStatus() | LateProofReport() | LossQuery():
-            return TrafficAccount.POLLING
-        case Submission() | LeaveRequest() | Claim() | CustodyQuery():
-            return TrafficAccount.MEMBERSHIP
-        case ChunkRequest(key, action) if action != ChunkAction.CANCEL:
-            return TrafficAccount.SYNC if key.stream < FIRST_EXCHANGE_STREAM else TrafficAccount.EXCHANGE
-    return None
 
 
 def decode_message(payload: bytes) -> Message | None:

@@ -6,18 +6,17 @@ from collections.abc import Callable
 import msgspec
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.network.messages import get_throttled_account
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.environment import Environment, JobQueue
-from loom_mesh.overlay.effects import CancelMessages, Effect, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
-from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.node.message_router import MessageRouter
+from loom_mesh.node.services import Services
+from loom_mesh.overlay.effects import CancelMessages, RecordEvent, SendMessage, StartTimer, SubmitJob
 
 
 class EffectRunner:
-    def __init__(self, environment: Environment, local: LocalState, route_effect: Callable[[Effect], None]) -> None:
-        """`route_effect` receives the effects that concern another state machine. The owner keeps `local` current."""
-        self._environment, self.local, self._route_effect = environment, local, route_effect
-        self.outbox = Outbox(environment.clock.time)
+    def __init__(self, environment: Environment, services: Services, router: MessageRouter) -> None:
+        self._environment, self._services, self._router = environment, services, router
+        self._outbox = services.outbox
         self._data_errors: dict[int, str] = {}  # By the `id` of each job that finalization waits for.
 
     def get_data_error(self) -> str | None:
@@ -26,7 +25,7 @@ class EffectRunner:
     def apply_effects(self) -> None:
         """Every event ends with this call."""
         environment = self._environment
-        for effect in self.outbox.take_effects():
+        for effect in self._outbox.take_effects():
             match effect:
                 case SendMessage():
                     self._send_message(effect)
@@ -41,7 +40,7 @@ class EffectRunner:
                 case CancelMessages(tag):
                     environment.transport.cancel_messages(tag)
                 case _:
-                    self._route_effect(effect)
+                    self._services.effects.route_effect(effect)
 
     def _run_event(self, handler: Callable[[], object]) -> None:
         handler()
@@ -61,13 +60,13 @@ class EffectRunner:
     def _schedule_retry(self, effect: SubmitJob, reason: str, delay_seconds: float) -> None:
         if not effect.queue.is_audit and effect.queue not in (JobQueue.DATA, JobQueue.TRAINING, JobQueue.SNAPSHOT):
             self._data_errors[id(effect)] = reason
-        self.outbox.call_later(delay_seconds, functools.partial(self.outbox.emit, effect))
+        self._outbox.call_later(delay_seconds, functools.partial(self._outbox.emit, effect))
 
     def _send_message(self, effect: SendMessage) -> None:
-        local, transport = self.local, self._environment.transport
+        local, transport = self._services.local, self._environment.transport
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
-        account = get_throttled_account(effect.message)
+        account = self._router.get_throttled_account(effect.message)
         for receiver in effect.receivers:
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
             is_skipped = receiver == local.node_id or (account and transport.is_throttled(peer.transport_key, account))

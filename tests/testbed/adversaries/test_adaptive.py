@@ -5,7 +5,7 @@ import pytest
 from loom_mesh.chain import assignment
 from loom_mesh.chain.state import Assignment, Roster
 from loom_mesh.network.paths import PathManager
-from loom_mesh.node.core import NodeCore
+from loom_mesh.node.effect_router import EffectRouter
 from loom_mesh.overlay.effects import IgnoreSender
 from loom_mesh.testbed.adversaries.adaptive import SteerDraws
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -69,9 +69,11 @@ def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch, r
         return sum(host.process.clock.busy_seconds for host in simulation.hosts)
 
     usual_seconds, attacked_seconds = map(measure_busy_seconds, ("stall_audits", "invalid_signatures"))
-    route_effect = NodeCore._route_effect
+    route_effect = EffectRouter.route_effect
     monkeypatch.setattr(
-        NodeCore, "_route_effect", lambda core, effect: isinstance(effect, IgnoreSender) or route_effect(core, effect)
+        EffectRouter,
+        "route_effect",
+        lambda router, effect: isinstance(effect, IgnoreSender) or route_effect(router, effect),
     )
     assert max(attacked_seconds, 1.05 * usual_seconds) < measure_busy_seconds("invalid_signatures")
     assert attacked_seconds < 1.3 * usual_seconds

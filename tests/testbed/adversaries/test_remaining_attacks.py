@@ -55,7 +55,7 @@ def test_account_that_has_drawn_two_downloads_does_not_precede_a_newcomer(reques
     simulation = Simulation(create_small_config(node_count=4))
     assert simulation.run_to_epoch(20)
     core, newcomer = simulation.hosts[0].process.core, b"\xff" * 32
-    server, state = core._sync.server, core.tip.state
+    server, state = core.services.sync.server, core.tip.state
     member = state.accounts[1].identity.transport_key
     key = ChunkKey(Stream.DELTA, 3, next(iter(list_part_digests(core.archive.read_entry(3).manifest))))
     server._state, server._extra_slot_count = replace(state, missed_heartbeats={1: 1}), 0

@@ -69,7 +69,7 @@ def test_votes_of_keys_that_cancel_get_no_honest_aggregator_ignored(monkeypatch,
     start_attack(simulation := Simulation(config), VoteForUnusedTopic, (0, 1))
     assert simulation.run_until(lambda: 2 in signer_counts, 100)
     simulation.advance_time(5)
-    assert not any(host.process.core._ignored_keys for host in simulation.hosts)
+    assert not any(host.process.core.router.ignored_keys for host in simulation.hosts)
 
 
 class PublishBodyEarly(Behavior):
@@ -116,7 +116,7 @@ def test_peer_that_prompts_its_own_polls_does_not_decide_the_reported_epoch(star
 
 def test_one_invitation_makes_peers_admit_few_transport_keys():
     simulation = Simulation(create_small_config(node_count=4))
-    run_id, tickets = simulation.genesis.run_id, simulation.hosts[0].process.core._tickets
+    run_id, tickets = simulation.genesis.run_id, simulation.hosts[0].process.core.services.tickets
 
     def is_admitted(name, secret):
         key, invitation = simulation._create_key(name), create_invitation(run_id, simulation._admission_key, secret, 9)
@@ -130,7 +130,7 @@ def test_one_invitation_makes_peers_admit_few_transport_keys():
 
 def test_invitation_queries_beyond_the_reply_limit_cost_no_verification(monkeypatch):
     simulation = Simulation(create_small_config(node_count=4))
-    run_id, tickets = simulation.genesis.run_id, simulation.hosts[0].process.core._tickets
+    run_id, tickets = simulation.genesis.run_id, simulation.hosts[0].process.core.services.tickets
     key, invitation = simulation._create_key("new"), create_invitation(run_id, simulation._admission_key, bytes(32), 9)
     proof = invitation.sign_identity(run_id, Identity(key.public_key, key.transport_key, ""))
     monkeypatch.setattr(admission, "verify_admission", verify := Mock(wraps=admission.verify_admission))

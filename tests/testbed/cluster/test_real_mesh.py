@@ -21,6 +21,7 @@ from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.node.core import NodeCore
+from loom_mesh.node.services import Services
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
     Counters,
@@ -269,13 +270,11 @@ def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, mo
 
 def test_node_that_trains_before_it_catches_up_breaks_p4(scenario_path, tmp_path, monkeypatch):
     class UnsyncedCore(NodeCore):
-        def _is_base_current(self, base_epoch):
-            return True
-
         def start(self):
             super().start()
-            self._trainer.start_next_task()
+            self.services.trainer.start_next_task()
 
+    monkeypatch.setattr(Services, "is_base_current", lambda services, base_epoch: True)
     monkeypatch.setattr(node_image, "NodeCore", UnsyncedCore)
     faults = (Fault("kill", at_epoch=3, duration_seconds=0.01, disk="empty"),)
     assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=5, faults=faults)) == ["P4"]

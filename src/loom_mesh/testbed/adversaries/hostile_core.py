@@ -15,6 +15,7 @@ from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Message, Submission, decode_message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, Result
+from loom_mesh.node.trainer import TaskFinished
 from loom_mesh.overlay.effects import Effect
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -44,6 +45,11 @@ class HostileCore(NodeCore):
         self._behaviors = {name: create(self, environment.learner, config) for name, create in behavior_types.items()}
         self._select_honest_body = self.membership.select_body
         self.membership.select_body = self._alter_body  # type: ignore[method-assign]
+        self._publish_honest_template = self.consensus.publish_template
+        self.consensus.publish_template = self._publish_template  # type: ignore[method-assign]
+        self._route_honest_effect = self.services.effects.route_effect
+        self.services.effects.route_effect = self._route_effect  # type: ignore[method-assign]
+        self.services.effects.subscribe(TaskFinished, self._handle_submitted_update)
 
     def start(self) -> None:
         super().start()
@@ -54,11 +60,10 @@ class HostileCore(NodeCore):
         if message is None or all(item.accept_inbound(peer, message) for item in self._list_active_behaviors()):
             super().handle_message(peer, payload)
 
-    def _submit_update(self, epoch: int, group: int, update: Update) -> None:
-        super()._submit_update(epoch, group, update)
-        if exchange := self.exchange.epochs.get(epoch):
-            for behavior in self._list_active_behaviors(epoch):
-                behavior.handle_submitted_update(exchange, group, update)
+    def _handle_submitted_update(self, task: TaskFinished) -> None:
+        if task.is_signable and (exchange := self.exchange.epochs.get(task.epoch)):
+            for behavior in self._list_active_behaviors(task.epoch):
+                behavior.handle_submitted_update(exchange, task.group, task.update)
 
     def _is_waiting_for_parent(self, epoch: int) -> bool:
         return epoch > self.tip.state.epoch + 1 and any(
@@ -67,13 +72,13 @@ class HostileCore(NodeCore):
 
     def _route_effect(self, effect: Effect) -> None:
         if not (isinstance(effect, BodyDue) and self._is_waiting_for_parent(effect.epoch)):
-            super()._route_effect(effect)
+            self._route_honest_effect(effect)
 
-    def _publish_template(self, epoch: int) -> None:
+    def _publish_template(self, epoch: int, body_digest: bytes) -> None:
         """A behavior that rewrites messages acts on the explicit proposal that follows without a template."""
         behaviors = self._list_active_behaviors(epoch)
         if all(type(item).rewrite_outbound is Behavior.rewrite_outbound for item in behaviors):
-            super()._publish_template(epoch)
+            self._publish_honest_template(epoch, body_digest)
 
     def _alter_body(self, epoch: int) -> Body:
         body = self._select_honest_body(epoch)

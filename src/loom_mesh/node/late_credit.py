@@ -1,0 +1,50 @@
+"""Proves tasks whose credit is still open: those of retired runs, of a finished run, and of removed keys."""
+
+from loom_mesh.chain.records import Operation
+from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
+from loom_mesh.membership.removed_proofs import ForwardedProofs, RemovedKeyProver
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import LateProofReport
+from loom_mesh.node.membership_store import read_retired_results
+from loom_mesh.node.services import Services
+
+
+class LateCredit:
+    def __init__(self, services: Services) -> None:
+        self._services, archives = services, services.environment.retired_archives
+        self._retired_results = {
+            run_id: read_retired_results(services.local, run_id, archive) for run_id, archive in archives.items()
+        }
+        # The node that migrated a run may have lacked some proofs.
+        self._forwarded = ForwardedProofs(proof for item in archives.values() for proof in item.read_late_proofs())
+        self._removed_key_prover = RemovedKeyProver(services.outbox)
+        self._exchange: LateProofExchange | None = None  # Once the run has finished.
+        services.effects.subscribe(LateCreditChanged, lambda effect: services.reporter.record_credit(effect.state))
+
+    def select_proofs(self) -> list[Operation]:
+        """Return the proofs that the next block should hold."""
+        state, public_key = self._services.tip.state, self._services.local.key.public_key
+        return [*self._forwarded.select_proofs(state), *iterate_late_proofs(state, public_key, self._get_results())]
+
+    def handle_finished_run(self) -> None:
+        services = self._services
+        self._exchange = LateProofExchange(services.outbox, services.local, services.transport.list_contacts)
+        self._exchange.start(services.archive.read_late_proofs() + self._forwarded.proofs, self._get_results())
+
+    def handle_refusal(self, peer: Peer) -> None:
+        self._removed_key_prover.handle_refusal(self._services.local, peer, self._get_results())
+
+    def handle_report(self, peer: Peer, report: LateProofReport) -> None:
+        if self._exchange:
+            self._exchange.handle_report(peer, report)
+
+    def handle_removed_key_report(self, _: Peer, report: LateProofReport) -> None:
+        if not self._forwarded.try_count_report(self._services.outbox.time()):
+            return
+        if self._exchange:
+            self._exchange.add_proofs(report.proofs)
+        else:
+            self._forwarded.add_proofs(self._services.tip.state, report.proofs)
+
+    def _get_results(self) -> ResultsByRun:
+        return self._retired_results | {self._services.local.run_id: self._services.membership.results}

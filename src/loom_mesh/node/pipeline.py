@@ -1,0 +1,98 @@
+"""Connects training, the exchange, the operation pool and consensus within the open epochs."""
+
+import functools
+import statistics
+
+from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.records import BlockContent
+from loom_mesh.chain.transition import hash_body
+from loom_mesh.consensus.effects import SubmitOperation, ViewEntered, WriteVoteLog
+from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
+from loom_mesh.membership.machine import TrainingEnded
+from loom_mesh.node.finalizer import Finalizer
+from loom_mesh.node.late_credit import LateCredit
+from loom_mesh.node.services import Services
+from loom_mesh.node.signing_guard import SigningGuard
+from loom_mesh.node.trainer import TaskFinished
+from loom_mesh.overlay.timers import Timers
+
+SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
+
+
+class Pipeline:
+    def __init__(
+        self, services: Services, signing: SigningGuard, finalizer: Finalizer, late_credit: LateCredit
+    ) -> None:
+        self._services, self._signing, self._finalizer, self._late_credit = services, signing, finalizer, late_credit
+        self._exchange, self._membership, self._timers = services.exchange, services.membership, Timers(services.outbox)
+        effects = services.effects
+        effects.subscribe(TaskFinished, self._submit_result)
+        effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
+        effects.subscribe(BodyDue, self._provide_body)
+        effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
+        effects.subscribe(WriteVoteLog, self._write_vote_log)
+        effects.subscribe(ViewEntered, lambda effect: self._membership.handle_view(effect.view))
+        effects.subscribe(SubmitOperation, lambda effect: self._membership.submit_operations([effect.operation]))
+
+    def open_epoch(self) -> None:
+        if self._services.ledger.is_caught_up:
+            delay = SUBMISSION_HOPS * self._services.local.timing.hop_seconds
+            self._timers.schedule("submit", delay, self._submit_operations)
+        self._timers.schedule("delta", 0, lambda: self._handle_delta_progress(self._services.tip.state.epoch + 1))
+
+    def _submit_result(self, task: TaskFinished) -> None:
+        self._membership.record_result(task.epoch, task.group, task.update.change_hash)
+        self._membership.record_task_duration(task.epoch, task.group, task.seconds)
+        self._services.reporter.record_task(task.epoch, task.update if task.is_signable else None)
+        if task.is_signable:
+            self._exchange.submit_update(task.epoch, task.group, task.update)
+
+    def _submit_operations(self) -> None:
+        services = self._services
+        previous = self._exchange.epochs.get(services.tip.state.epoch - 1)
+        attestations = previous.list_training_attestations() if previous else []
+        operations = services.auditor.handle_finalization(services.local, attestations)
+        operations += self._late_credit.select_proofs()
+        self._membership.submit_operations(operations + self._exchange.list_evidence())
+
+    def _provide_body(self, effect: BodyDue) -> None:
+        if effect.epoch > self._services.tip.state.epoch and (exchange := self._exchange.epochs.get(effect.epoch)):
+            exchange.bodies.provide_body(0, self._membership.select_body)
+
+    def _handle_delta_progress(self, epoch: int) -> None:
+        if (exchange := self._exchange.epochs.get(epoch)) and (body := exchange.bodies.body) is not None:
+            self._membership.handle_body(epoch, body)
+        self._publish_template(epoch)
+        if epoch != self._services.tip.state.epoch + 1:
+            return
+        if self._finalizer.assembler:
+            self._finalizer.assembler.continue_assembly()
+        if exchange and exchange.is_delta_ready:
+            self._services.consensus.handle_delta_due(statistics.fmean(exchange.list_omitted_outputs({}).values()))
+
+    def _write_vote_log(self, effect: WriteVoteLog) -> None:
+        self._signing.write_vote_log(effect, functools.partial(self._handle_signature, effect.log.epoch))
+
+    def _handle_signature(self, epoch: int) -> None:
+        self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
+        self._publish_template(epoch + 1)
+
+    def _train_on_proposed_block(self) -> None:
+        services, assembler = self._services, self._finalizer.assembler
+        if assembler and (assembled := assembler.assembled):
+            content = BlockContent(assembled.block, assembled.body, assembled.manifest)
+            state = services.local.rules.apply_block(services.tip.state, content)
+            services.trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
+
+    def _publish_template(self, epoch: int) -> None:
+        """The beacon value stays secret until the parent is locked, so that it informs no earlier leader."""
+        consensus, exchange = self._services.consensus, self._exchange.epochs.get(epoch)
+        instance = consensus.instance
+        is_due = instance and instance.log.epoch <= epoch <= instance.log.epoch + bool(instance.log.lock)
+        if (
+            is_due
+            and exchange
+            and exchange.assignment.leader == self._services.local.node_id
+            and exchange.bodies.body is not None
+        ):
+            consensus.publish_template(epoch, hash_body(exchange.bodies.body))

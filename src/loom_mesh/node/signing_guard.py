@@ -1,0 +1,87 @@
+"""Decides whether the node may sign. No signature leaves unless all of these hold:
+
+- Peers have confirmed the ledger.
+- The node has a vote log that does not end after the signed epoch (`VoteStore`).
+- The rollback check has ended. At a first start, only commit votes wait for it.
+- The vote log that records the signature is synced.
+"""
+
+import functools
+from collections.abc import Callable
+
+from loom_mesh.chain.records import Certificate, Kind, Topic
+from loom_mesh.consensus.effects import WriteVoteLog
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import SignatureReport
+from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded
+from loom_mesh.node.services import Services
+from loom_mesh.sync.catch_up.ledger import EntriesSkipped, EntryVerified
+
+
+class SigningGuard:
+    def __init__(self, services: Services) -> None:
+        self._services, self._votes, self._consensus = services, services.votes, services.consensus
+        self._rollback_check = RollbackCheck(
+            services.outbox, services.votes, services.ledger, services.poller, self._consensus.list_vote_aggregators
+        )
+        services.effects.subscribe(EntryVerified, lambda effect: self._votes.inspect_entry(effect.parent, effect.entry))
+        services.effects.subscribe(EntriesSkipped, self._inspect_skip)
+        services.effects.subscribe(RollbackCheckEnded, self._handle_check_end)
+
+    @property
+    def is_checking_rollback(self) -> bool:
+        return self._rollback_check.is_running
+
+    def may_sign(self, epoch: int) -> bool:
+        instance = self._consensus.instance
+        return instance is not None and instance.log.epoch == epoch and self._votes.may_sign(epoch)
+
+    def handle_confirmed_ledger(self) -> None:
+        """Peers have confirmed the ledger. Call again for each epoch that opens."""
+        check, instance = self._rollback_check, self._consensus.instance
+        if instance:
+            check.start(self._services.local, self._services.transport.list_contacts)
+            if check.has_ended:
+                instance.enable_commit_votes()
+            else:
+                instance.voter.may_commit = False
+                instance.enable_view_timer()
+        if check.has_ended or check.is_first_start:
+            self._votes.enable_signing()
+        if instance and self.may_sign(instance.log.epoch):
+            self._consensus.enable_signing()
+
+    def write_vote_log(self, effect: WriteVoteLog, on_released: Callable[[], object]) -> None:
+        """Store the log, then release its signature and call `on_released`. Do neither if the node may not sign."""
+        log, instance = effect.log, self._consensus.instance
+        if not (instance and self.may_sign(log.epoch)):
+            return
+        if log.lock != self._votes.get_log(log.epoch).lock:
+            self._services.poller.record_commit_vote(Topic(Kind.COMMIT, log.epoch, log.lock_view))
+        self._votes.write_log(instance.log)
+        self._services.writer.call_when_synced(functools.partial(self._release_signature, effect, on_released))
+
+    def handle_claim(self, peer: Peer, epoch: int) -> None:
+        self._rollback_check.handle_claim(peer, epoch)
+
+    def handle_report(self, peer: Peer, report: SignatureReport) -> None:
+        self._rollback_check.handle_report(self._services.local, peer, report)
+
+    def handle_newcomer_certificate(self, _: Peer, certificate: Certificate) -> None:
+        """The sender has no account at the tip, but may have joined in an epoch that a rollback has removed."""
+        if certificate.topic.kind == Kind.COMMIT and self.is_checking_rollback and self._consensus.instance:
+            self._consensus.instance.handle_certificate(None, certificate)
+
+    def _release_signature(self, effect: WriteVoteLog, on_released: Callable[[], object]) -> None:
+        if self.may_sign(effect.log.epoch):
+            effect.on_synced()
+            on_released()
+
+    def _inspect_skip(self, _: EntriesSkipped) -> None:
+        self._votes.inspect_skip(self._services.ledger.state, self._services.ledger.first_epoch)
+
+    def _handle_check_end(self, effect: RollbackCheckEnded) -> None:
+        if self._services.ledger.is_caught_up:
+            self.handle_confirmed_ledger()
+        if (instance := self._consensus.instance) and effect.reported_view == instance.log.last_view + 1:
+            instance.sign_timeout()  # Frequent restarts would otherwise keep resetting the timers of the round.
