@@ -1,4 +1,4 @@
-"""Steer a mesh of real processes: diverge, adopt older weights, change the data, and upgrade one node at a time."""
+"""Steer a mesh of real processes: diverge, adopt older weights, and change the data."""
 
 import argparse
 import json
@@ -7,8 +7,6 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-
-from loom_mesh import PROTOCOL_VERSION
 
 NODE_COUNT = 6
 FIRST_PORT = 17640
@@ -20,23 +18,21 @@ mesh = { traffic_fraction = 8.0, uplink_bits_per_second = 400_000, payload_bytes
 """
 
 
-def build_command(arguments, protocol_version=PROTOCOL_VERSION):
-    """A later `protocol_version` stands for a new release."""
-    code = f"import loom_mesh; loom_mesh.PROTOCOL_VERSION = {protocol_version}; from loom_mesh.cli.main import main"
-    return [sys.executable, "-c", f"{code}; raise SystemExit(main())", *arguments.split()]
+def build_command(arguments):
+    return [sys.executable, "-m", "loom_mesh", *arguments.split()]
 
 
 def run_command(arguments, expects_success=True):
-    result = subprocess.run(build_command(arguments, PROTOCOL_VERSION + 1), capture_output=True, text=True, check=False)
+    result = subprocess.run(build_command(arguments), capture_output=True, text=True, check=False)
     print(f"loom {arguments}\n{result.stdout}{result.stderr[-400:]}", flush=True)
     assert (result.returncode == 0) == expects_success
 
 
-def start_node(index, protocol_version):
+def start_node(index):
     arguments = f"node --genesis genesis.json --data-directory node{index} --threads 1 --loss-interval 4"
     arguments += f" --listen 127.0.0.1:{FIRST_PORT + index} --api 127.0.0.1:{FIRST_PORT + index} --keep-history"
     with Path(f"node{index}.log").open("a") as log:
-        return subprocess.Popen(build_command(arguments, protocol_version), stdout=log, stderr=log)
+        return subprocess.Popen(build_command(arguments), stdout=log, stderr=log)
 
 
 def wait_for_epoch(epoch, index=0, timeout_seconds=300):
@@ -66,16 +62,10 @@ def steer_mesh(nodes):
     wait_for_epoch(wait_for_epoch(0) + 20)
     Path("data.toml").write_text("[data]\nseed = 1\n")
     submit_change(4, "train --data data.toml")
-    submit_change(5, f"upgrade {PROTOCOL_VERSION + 1} 9.0")
-    for index, node in enumerate(nodes):
-        node.terminate()
-        node.wait()
-        nodes[index] = start_node(index, PROTOCOL_VERSION + 1)
-        wait_for_epoch(wait_for_epoch(0, (index - 1) % NODE_COUNT) + 12, index)
     run_command("steer submit steering-1.json --data-directory node0", expects_success=False)
-    run_command("steer train --learning-rate-scale 1000 --number 6", expects_success=False)
-    run_command("steer pause --number 6 --key node1/node.key")
-    run_command("steer submit steering-6.json --data-directory node0", expects_success=False)
+    run_command("steer train --learning-rate-scale 1000 --number 5", expects_success=False)
+    run_command("steer pause --number 5 --key node1/node.key")
+    run_command("steer submit steering-5.json --data-directory node0", expects_success=False)
     run_command("steer show node0")
 
 
@@ -88,7 +78,7 @@ def main():
     for index in range(NODE_COUNT):
         run_command(f"keygen --name n{index} --data-directory node{index} --advertise 127.0.0.1:{FIRST_PORT + index}")
     run_command("init run.toml " + " ".join(f"node{index}/member.json" for index in range(NODE_COUNT)))
-    nodes = [start_node(index, PROTOCOL_VERSION) for index in range(NODE_COUNT)]
+    nodes = [start_node(index) for index in range(NODE_COUNT)]
     try:
         steer_mesh(nodes)
     finally:

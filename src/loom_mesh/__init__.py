@@ -1,4 +1,4 @@
 """Train one model on untrusted volunteer machines."""
 
 __version__ = "0.3.0"
-PROTOCOL_VERSION = 2  # The latest that this build implements. A run activates a later one with `loom steer upgrade`.
+PROTOCOL_VERSION = 3  # The only one that this build runs. `loom steer upgrade` ends a run for a later one.

@@ -10,13 +10,10 @@ from loom_mesh.api.client import MAX_STATE_BYTES
 from loom_mesh.chain import retained_credit
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_tasks
-from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
-from loom_mesh.chain.genesis import INITIAL_UPGRADES
-from loom_mesh.chain.records import Equivocation, Kind, RemoveKey, Topic, Upgrade, hash_public_key
+from loom_mesh.chain.records import Equivocation, Kind, RemoveKey, Topic, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import Absentee, Ban, ChainState, MergedResult, RetainedTask
-from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import find_change_start
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.late_proofs import create_late_proof, iterate_late_proofs
@@ -117,19 +114,6 @@ def test_migration_credits_no_unprovable_task_after_an_unnoticed_crash(create_ch
     assert credit <= TASK_COUNT
 
 
-def test_migration_just_after_the_upgrade_keeps_an_absent_members_tasks_of_protocol_1(create_chain, monkeypatch):
-    monkeypatch.setitem(INITIAL_UPGRADES, create_chain(6).genesis.version, INITIAL_UPGRADES[3])
-    chain = create_chain(6, group_count=1)
-    append_blocks(chain, TASK_COUNT)
-    chain.state = replace(chain.state, upgrade=Upgrade(2, "0.3.0"))
-    chain.append_block()
-    assert chain.append_block(chain.create_attendance(absent=[1])).has_protocol_2
-    assert 1 in chain.state.missed_heartbeats and not chain.state.recent[-1].assignment.settings.has_protocol_2
-    task_count = chain.state.epoch
-    migrate_chain(chain)
-    assert chain.state.credits == (task_count,) * 6 and not chain.state.archived_tasks
-
-
 @pytest.mark.parametrize("node_id", [0, 1], ids=["departed", "silent"])
 def test_migration_credits_an_absent_member_only_with_its_proof(create_chain, node_id):
     chain, _, results = start_chain(create_chain)
@@ -225,7 +209,7 @@ def test_archive_of_the_largest_run_fits_a_client(chain):
         }
         state = archive_open_tasks(chain.genesis.run_id, replace(state, absentees=absentees, merged_results=results))
     assert sum(len(epochs) for _, epochs in iterate_owned_tasks(state, hash_public_key(b"14000"))) == 32
-    assert len(msgspec.msgpack.encode(state.archived_tasks)) * 50_000 / len(epochs) < MAX_STATE_BYTES / 5
+    assert len(msgspec.msgpack.encode(state.open_tasks)) * 50_000 / len(epochs) < MAX_STATE_BYTES / 5
 
 
 def test_successor_credits_the_open_tasks_of_a_removed_key(create_chain):
@@ -311,23 +295,3 @@ def test_removed_key_serves_its_refusers_in_turn():
         reports.append((*message.receivers, [proof.epoch for proof in message.message.proofs]))
         timer.handle_expiry()
     assert reports == [(peer, epochs) for peer in (hostile, honest) for epochs in ([6, 5, 4, 3], [2, 1])]
-
-
-def test_node_that_an_upgrade_deregisters_proves_its_last_tasks_after_their_periods(create_chain, monkeypatch, request):
-    monkeypatch.setitem(INITIAL_UPGRADES, create_chain(8).genesis.version, INITIAL_UPGRADES[3])
-    chain = create_chain(8, group_count=1)
-
-    def create_task_commitment(*task):
-        salt = create_commitment_salt(*task) if chain.state.assignments[0].settings.has_protocol_2 else b""
-        return create_commitment(Update(chain.get_change_hash(*task), (), None, salt))
-
-    chain.create_commitment = create_task_commitment
-    chain.append_block(*(chain.create_presence(node_id, protocol_version=2) for node_id in range(1, 8)))
-    state = chain.append_block(steer_chain(chain, Upgrade(2, "0.3.0")))
-    assert state.upgrade.protocol_version == 2 and 0 not in state.registry
-    append_blocks(chain, 30)
-    assert chain.state.has_protocol_2 and chain.state.absentees[hash_public_key(chain.keys[0].public_key)].tasks
-    credit = chain.append_block(*(create_proof(chain, 0, epoch) for epoch in range(1, state.epoch + 1))).credits[0]
-    reason = "a commitment of protocol 1 covers no key, and without a receipt the period has none either"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert credit == state.epoch

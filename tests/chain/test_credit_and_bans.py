@@ -3,10 +3,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.credit import build_receipt_message, get_period_topic
-from loom_mesh.chain.pace import create_declarations
-from loom_mesh.chain.planner import create_plan
 from loom_mesh.chain.records import (
     Equivocation,
     FalseResult,
@@ -15,15 +12,11 @@ from loom_mesh.chain.records import (
     Mismatch,
     Receipt,
     Statement,
-    Steering,
     Topic,
-    Upgrade,
     Verdict,
     hash_statement,
 )
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.transition import ChainRules
-from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 
 DIGESTS = (bytes(32), bytes(range(32)))
@@ -126,25 +119,6 @@ def test_result_of_another_task_neither_bans_its_signer_nor_adds_to_an_attestati
     assert not verifier.verify_attestation(
         assignment, chain.create_certificate(topic, DIGESTS[0], members, members, sibling_task_id)
     )
-
-
-def test_task_of_the_activating_block_is_that_of_release_0_2_0(chain):
-    """That release starts one more task, by the rules of protocol 1, before it exits."""
-    chain.genesis = replace(chain.genesis, version=3, plan=create_plan(chain.genesis.config, 16, version=3))
-    chain.rules = ChainRules(chain.genesis, chain.scheme)
-    chain.state = chain.rules.create_initial_state()
-    chain.append_block(*(chain.create_presence(node_id, protocol_version=2) for node_id in range(15)))
-    chain.state = replace(chain.state, pending_steering=(Steering(1, 0, Upgrade(2, "0.3.0")),))
-    base = chain.append_block()
-    assert base.upgrade.protocol_version == 2
-    assignment = base.assignments[-1]
-    task = create_task(base, assignment.epoch, 0)
-    assert assignment.task_id == hash_values("task", base.block_hash, assignment.epoch)
-    assert not task.settings.has_protocol_2 and not task.commitment_salt
-    assert not create_declarations(chain.rules.apply_bodies(base, [()]), 1.0)  # It must decode the next body.
-    state = chain.append_block()
-    task = create_task(state, state.assignments[-1].epoch, 0)
-    assert task.settings.has_protocol_2 and task.commitment_salt and create_declarations(state, 1.0)
 
 
 @pytest.mark.parametrize("kind", list(Kind))

@@ -2,6 +2,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain import planner
 from loom_mesh.chain.genesis import Genesis, create_genesis
 
 
@@ -35,3 +36,16 @@ def test_damaged_plan_is_refused(chain, name, value):
     document["plan"][name] = value
     with pytest.raises(msgspec.ValidationError, match="damaged"):
         msgspec.convert(document, Genesis)
+
+
+def test_edited_setting_of_the_plan_is_refused(chain):
+    document = msgspec.to_builtins(chain.genesis)
+    document["config"]["mesh"]["traffic_fraction"] = 0.9
+    with pytest.raises(msgspec.ValidationError, match="damaged"):
+        msgspec.convert(document, Genesis)
+
+
+def test_stored_genesis_decodes_after_a_change_of_the_planner(chain, monkeypatch):
+    monkeypatch.setattr(planner, "DATAGRAM_BYTES", planner.DATAGRAM_BYTES - 1)
+    assert planner.create_plan(chain.genesis.config, len(chain.genesis.members)) != chain.genesis.plan
+    assert msgspec.json.decode(msgspec.json.encode(chain.genesis), type=Genesis).run_id == chain.genesis.run_id

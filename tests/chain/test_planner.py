@@ -69,16 +69,9 @@ def test_payload_shrinks_if_few_nodes_must_supply_all_others():
 
 
 @pytest.mark.parametrize(
-    ("version", "node_count", "configured_bytes", "expected_bytes"),
-    [(4, 30, None, 3966), (4, 15, None, 7932), (4, 30, 8000, 8000), (3, 30, None, 11_911)],
+    ("node_count", "configured_bytes", "expected_bytes"),
+    [(30, None, 3966), (15, None, 7932), (30, 8000, 8000)],
 )
-def test_default_payload_is_halved_among_many_outbound_only_nodes(
-    version, node_count, configured_bytes, expected_bytes
-):
+def test_default_payload_is_halved_among_many_outbound_only_nodes(node_count, configured_bytes, expected_bytes):
     config = RunConfig(mesh=MeshConfig(payload_bytes=configured_bytes))
-    assert plan_exchange(config, 1000, node_count, 1, version, is_mostly_public=False).payload_bytes == expected_bytes
-
-
-@pytest.mark.parametrize(("version", "expected_bytes"), [(3, 11_911), (4, 7932)])
-def test_default_payload_of_a_genesis_version_never_changes(version, expected_bytes):
-    assert create_plan(RunConfig(), 30, version).exchange.payload_bytes == expected_bytes
+    assert plan_exchange(config, 1000, node_count, 1, is_mostly_public=False).payload_bytes == expected_bytes

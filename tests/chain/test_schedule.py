@@ -44,7 +44,7 @@ def test_scheduled_bytes_of_every_node_fit_the_cap_and_every_edge_can_connect(se
     topology = era.exchange.topology
     mergers = topology.list_initial_mergers()
     for merge in generator.choices(range(topology.merge_count), k=topology.merge_count):
-        mergers = topology.replace_mergers(mergers, {merge: MAX_MERGER_MISS_COUNT})
+        mergers = topology.rotate_mergers(mergers, {merge: MAX_MERGER_MISS_COUNT}, ())
     schedule = TrafficSchedule(era, mergers)
     # One window can also hold the next delta.
     other_bytes = sum(list_control_bytes(node_count, plan.body_bytes).values()) + era.exchange.delta_inbound_bytes

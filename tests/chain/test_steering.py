@@ -2,6 +2,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.records import (
     AdoptWeights,
@@ -75,16 +76,23 @@ def test_removal_bans_a_node_but_keeps_its_credit_and_revokes_an_unused_ticket(c
     assert not any(map(chain.is_accepted, [chain.create_presence(3), chain.create_join("joiner")]))
 
 
-def test_upgrade_activates_at_85_percent_and_deregisters_the_rest(create_chain):
-    chain = create_chain(20)
-    chain.append_block(create_steering(chain, Upgrade(3, "9.1")))
-    state = chain.append_block(*(chain.create_presence(node_id, protocol_version=3) for node_id in range(16)))
-    assert chain.append_block(chain.create_presence(16, protocol_version=3)).upgrade == state.upgrade
-    assert chain.append_block().registry == tuple(range(17))
-    assert not chain.is_accepted(chain.create_presence(17))
-    assert chain.is_accepted(chain.create_presence(17, protocol_version=3))
-    with pytest.raises(ValueError, match=r"install loom-mesh 9\.1 or later"):
-        chain.append_block()
+def test_upgrade_ends_the_run_at_85_percent(create_chain):
+    chain, upgrade = create_chain(20), Upgrade(4, "9.1")
+    chain.append_block(create_steering(chain, upgrade))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=4) for node_id in range(16)))
+    state = chain.append_block(chain.create_presence(16, protocol_version=4))
+    assert (state.upgrade, state.is_finished) == (None, False)
+    state = chain.append_block()
+    assert (state.upgrade, state.is_finished, state.registry) == (upgrade, True, tuple(range(20)))
+
+
+def test_stopped_node_that_the_smallest_registry_cannot_evict_does_not_delay_an_upgrade(create_chain):
+    chain = create_chain(4)
+    chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=4) for node_id in range(3)))
+    for _ in range(EVICTION_MISS_COUNT):
+        assert not chain.append_block(chain.create_attendance(absent=[3])).upgrade
+    assert chain.append_block().upgrade and 3 in chain.state.registry
 
 
 def test_tasks_continue_the_shuffled_data_after_a_change_of_their_size(create_chain):
@@ -182,7 +190,7 @@ def test_run_does_not_finish_before_its_adoption(create_chain, ready_epoch):
         ([(ChangeTraining(is_paused=True), 10), (ChangeTraining(is_paused=False), 15)], RemoveKey(bytes(16)), 26, "25"),
         ([(Authority(bytes(96), (bytes(96),), 1), 10)], RemoveKey(bytes(16)), 11, "retires its steering keys"),
         ([(RevokeInvitation(bytes(8), 99), 0)], RevokeInvitation(bytes(8), 99), 0, "already used or revoked"),
-        ([], Upgrade(2, "0.3.0"), 0, "not above the active 2"),
+        ([], Upgrade(3, "0.4.0"), 0, "not above the active 3"),
     ],
 )
 def test_change_is_futile_if_it_cannot_take_effect(create_chain, earlier, change, epoch, reason):
@@ -195,12 +203,6 @@ def test_change_is_futile_if_it_cannot_take_effect(create_chain, earlier, change
     finish_run(chain, {})
     assert reason or not chain.state.pending_steering
     assert "finished" in explain_futile_change(chain.state, create_steering(chain, change))
-
-
-def test_pause_is_futile_in_a_run_of_protocol_1_that_has_an_end(create_chain):
-    chain = create_chain(final_epoch=20)
-    state = replace(chain.state, upgrade=Upgrade(1, "0"))
-    assert "steer upgrade" in explain_futile_change(state, create_steering(chain, ChangeTraining(is_paused=True)))
 
 
 def test_change_fails_if_its_block_also_holds_an_earlier_one(chain):

@@ -22,7 +22,7 @@ from loom_mesh.migration.successor import inherit_current_run, replace_config
 
 EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
 CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}
-CONVERTED_FIELDS |= {"merged_results", "absentees", "archived_tasks"}
+CONVERTED_FIELDS |= {"merged_results", "absentees", "open_tasks"}
 RESET_FIELDS = {
     "a successor starts with protocol 2": {"has_left_protocol_1"},
     "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon"},
@@ -166,7 +166,7 @@ class RunModel:
         assert chain.state.controls == self.controls[self.epoch + self.depth]
         assert [item.change for item in chain.state.pending_steering] == [change for _, change, _ in self.schedule]
         inheritance = inherit_current_run(chain.genesis, chain.state)
-        archive = inheritance.state.archived_tasks or ()  # Their owners have yet to prove these tasks.
+        archive = inheritance.state.open_tasks or ()  # Their owners have yet to prove these tasks.
         counts = {key: sum(len(list_owned_epochs(tasks, key)) for tasks in archive) for key in self.accounts}
         assert {
             item.key_hash: (item.credit + counts[item.key_hash], item.is_banned)

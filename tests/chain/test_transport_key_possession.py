@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.admission import create_invitation
-from loom_mesh.chain.records import Join, ProvenJoin, Upgrade
+from loom_mesh.chain.signing import build_operation_message
 from loom_mesh.crypto.xeddsa import FIELD_PRIME, sign_with_transport_key, verify_transport_signature
 
 
@@ -17,13 +17,11 @@ def test_join_with_the_transport_key_of_a_newcomer_does_not_block_that_newcomer(
     assert chain.is_accepted(chain.create_join("honest"))
 
 
-def test_each_protocol_accepts_only_its_own_join(chain):
-    states, joins = (replace(chain.state, upgrade=Upgrade(1, "0")), chain.state), []
-    for chain.state in states:
-        joins.append(chain.create_join("newcomer"))
-    assert list(map(type, joins)) == [Join, ProvenJoin]
-    for chain.state, expected in zip(states, ([True, False], [False, True]), strict=True):
-        assert list(map(chain.is_accepted, joins)) == expected
+def test_join_without_a_transport_signature_is_refused(chain):
+    join = replace(chain.create_join("newcomer"), transport_signature=b"")
+    signature = chain.create_key("newcomer").sign_message(build_operation_message(chain.genesis.run_id, join))
+    assert chain.is_accepted(chain.create_join("newcomer"))
+    assert not chain.is_accepted(replace(join, signature=signature))
 
 
 def test_transport_signature_is_bound_to_its_key_and_message(chain):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.api.client import MeshClient
 from loom_mesh.cli.admit import read_latest_state
 
@@ -19,8 +20,11 @@ TIMEOUT_SECONDS = 240
 
 
 def get_program(protocol_version):
-    """Return the command line of a build that implements `protocol_version`."""
-    setup = f"import loom_mesh, runpy; loom_mesh.PROTOCOL_VERSION = {protocol_version}"
+    """Return the command line of a node that announces `protocol_version`."""
+    setup = (
+        "import runpy; from loom_mesh.membership.machine import Membership as M; start = M.start_epoch; "
+        f"M.start_epoch = lambda self: (self.update_profile(protocol_version={protocol_version}), start(self))"
+    )
     return [sys.executable, "-c", f"{setup}; runpy.run_module('loom_mesh', run_name='__main__')"]
 
 
@@ -28,7 +32,7 @@ def get_program(protocol_version):
 def start_node():
     with contextlib.ExitStack() as cleanup:
 
-        def start(name, options, protocol_version=2):
+        def start(name, options, protocol_version=PROTOCOL_VERSION):
             command = f"node --device numpy --api 127.0.0.1:0 --data-directory {name} {options}"
             with open(f"{name}.log", "w") as log:
                 process = subprocess.Popen([*get_program(protocol_version), *command.split()], stderr=log)
@@ -145,15 +149,15 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
     assert "out of sequence" in run_loom("steer submit change.json --data-directory ada").stderr
     assert "learning_rate_scale=0.0 is invalid" in run_loom("steer train --learning-rate-scale 0 --number 9").stderr
 
-    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 3 9.1 --key 1.key").stderr
+    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 4 9.1 --key 1.key").stderr
     assert run_loom("steer sign change.json --key 2.key").exit_status == 0
     assert "0 of 1" in run_loom("steer submit change.json --data-directory ada").stdout
     founder.terminate()
     assert founder.wait(TIMEOUT_SECONDS) == 0
-    upgraded = start_node("ada", "", protocol_version=3)
-    wait_for_log(upgraded, "ada", r"(credited updates(.|\n)*){6}")
-    assert "install loom-mesh 9.1 or later" in run_loom("steer show ada").stderr
-    subprocess.run([*get_program(3), *["verify", "--device", "numpy", "--workers", "1", "ada"]], check=True)
+    ready = start_node("ada", "", protocol_version=4)
+    wait_for_log(ready, "ada", "finished")
+    assert "release=9.1" in run_loom("steer show ada").stdout.partition("Ended for")[2]
+    assert (result := run_loom("verify --device numpy --workers 1 ada")).exit_status == 0, result.stderr
 
 
 def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_options(run_loom, start_node):

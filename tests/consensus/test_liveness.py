@@ -1,6 +1,5 @@
 import pytest
 
-from loom_mesh.chain.planner import GENESIS_VERSION, MAX_PAYLOAD_CAP_SHARES
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.campaign import run_seed
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
@@ -82,12 +81,6 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
 
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
 def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
-    assert run_seed(family, seed).violations == []
-
-
-@pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
-def test_failing_views_with_the_payload_of_genesis_3_stay_under_the_traffic_cap(monkeypatch, family, seed):
-    monkeypatch.setitem(MAX_PAYLOAD_CAP_SHARES, GENESIS_VERSION, MAX_PAYLOAD_CAP_SHARES[3])
     assert run_seed(family, seed).violations == []
 
 

@@ -13,8 +13,7 @@ from loom_mesh.exact.backends import select_backend
 from loom_mesh.learning.checkpoint import CheckpointFormatError
 from loom_mesh.learning.data.config import DataConfig, DataUnavailableError
 from loom_mesh.learning.data.dataset import open_dataset
-from loom_mesh.learning.epoch_settings import EpochSettings, RateSchedule, split_payload
-from loom_mesh.learning.hyperparameters import REPEATED_STEPS
+from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
 from loom_mesh.learning.interface import Checkpoint, Task, TaskCancelledError, WeightedSlice
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS, ModelConfig
@@ -219,9 +218,9 @@ def test_deltas_need_no_data_after_a_prefetch():
     assert encode_checkpoint(voter, actual) == encode_checkpoint(learner, expected)
 
 
-@pytest.mark.parametrize(("final_epoch", "epoch_count"), [(None, 70), (None, 300), (RateSchedule(None, 0), 600)])
-def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, request, final_epoch, epoch_count):
-    learner, settings = create_learner(depth=1), create_settings(final_epoch=final_epoch)
+@pytest.mark.parametrize("epoch_count", [70, 300, 600])
+def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, epoch_count):
+    learner, settings = create_learner(depth=1), create_settings()
     checkpoint = learner.create_initial_checkpoint()
     delta = merge_sketches(learner, settings, {0: run_epoch(learner, checkpoint, settings)[1].slices})
     learner.prefetch_batches(checkpoint, settings)
@@ -229,22 +228,15 @@ def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, requ
     with contextlib.suppress(DataUnavailableError):
         for _ in range(epoch_count):
             checkpoint = learner.apply_delta(checkpoint, settings, delta)
-    assert checkpoint.epoch >= 64
-    if not settings.has_protocol_2 and epoch_count > REPEATED_STEPS.stop:
-        reason = "protocol 1 takes new shared batches after step 267, and a node prefetches those of 64 steps"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert checkpoint.epoch == epoch_count
 
 
-@pytest.mark.parametrize(
-    ("final_epoch", "step_index", "expected_step"),
-    [(None, 268, 268), (RateSchedule(None, 0), 264, 264), (RateSchedule(None, 0), 268, 12)],
-)
-def test_only_protocol_2_repeats_shared_batches(monkeypatch, final_epoch, step_index, expected_step):
+@pytest.mark.parametrize(("step_index", "expected_step"), [(264, 264), (268, 12)])
+def test_shared_batches_repeat(monkeypatch, step_index, expected_step):
     learner = create_learner(depth=1)
     tensors = {**learner.create_initial_checkpoint().tensors, "step_count": np.array([step_index])}
     monkeypatch.setattr(learner, "dataset", Mock(wraps=learner.dataset))
-    learner.refresh_factors(Checkpoint(step_index, tensors), create_settings(final_epoch=final_epoch))
+    learner.refresh_factors(Checkpoint(step_index, tensors), create_settings())
     assert [call.args[0] for call in learner.dataset.sample_batch.call_args_list] == [b"shared/0/%d" % expected_step]
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from loom_mesh.audit.ledger import add_late_credit
 from loom_mesh.chain import credit
-from loom_mesh.chain.genesis import INITIAL_UPGRADES, create_genesis
+from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining, Upgrade
 from loom_mesh.membership import machine
 from loom_mesh.migration.successor import inherit_current_run
@@ -187,18 +187,16 @@ def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(m
 
 
 @pytest.mark.parametrize("period_epochs", [1, 12])
-def test_node_that_stops_at_an_upgrade_gets_all_credit_after_its_periods(monkeypatch, period_epochs):
+def test_members_get_all_credit_of_a_run_that_an_upgrade_ends(monkeypatch, period_epochs):
     monkeypatch.setattr(credit, "count_period_epochs", lambda assignment: period_epochs)
-    monkeypatch.setitem(INITIAL_UPGRADES, max(INITIAL_UPGRADES), INITIAL_UPGRADES[3])
     simulation = start_simulation(final_epoch=70, node_count=8)
-    *others, owner = simulation.hosts
-    assert simulation.run_to_epoch(14) and not simulation.monitor.latest_state.has_protocol_2
-    submit_change(simulation, Upgrade(2, "0.3.0"))
-    assert simulation.run_until(lambda: owner.process.core.tip.state.upgrade.protocol_version == 2)
-    (task_count,) = crash_hosts(simulation, [owner])
-    assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in others), 3000)
-    assert simulation.get_credit(owner) < task_count
-    assert {simulation.get_credit(host) for host in others} == {70}
-    simulation.start_process(owner)
-    assert simulation.run_until(lambda: all(read_credit(host, owner) == task_count for host in others), 300)
-    assert simulation.monitor.records.violations == []
+    *others, outdated = hosts = simulation.hosts
+    assert simulation.run_to_epoch(14)
+    submit_change(simulation, Upgrade(4, "9.1"))
+    for host in others:
+        host.process.core.membership.update_profile(protocol_version=4)
+    assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in hosts))
+    state = outdated.process.core.tip.state
+    assert state.upgrade == Upgrade(4, "9.1") and simulation.get_credit(outdated) < state.epoch < 70
+    assert simulation.run_until(lambda: {read_credit(a, b) for a in hosts for b in hosts} == {state.epoch}, 300)
+    assert simulation.monitor.latest_state.epoch == state.epoch and simulation.monitor.records.violations == []

@@ -90,5 +90,5 @@ def test_only_a_removed_node_with_open_credit_may_send_and_only_within_the_windo
     assert not sender_filter.is_allowed(state, 0, Submission(RemoveKey(bytes(16))))
     for late_filter in (sender_filter, BannedSenderFilter()):
         assert not late_filter.is_allowed(replace(state, epoch=state.epoch + PROOF_WINDOW_EPOCHS + 1), 0, poll)
-    for changes in ({"banned": {0: Ban("forgery", 5)}}, {"credit_periods": ()}, {"has_left_protocol_1": False}):
+    for changes in ({"banned": {0: Ban("forgery", 5)}}, {"credit_periods": ()}):
         assert not BannedSenderFilter().is_allowed(replace(state, **changes), 0, poll)

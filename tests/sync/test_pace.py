@@ -3,10 +3,9 @@
 import dataclasses
 
 import pytest
-from msgspec.structs import replace
 
-from loom_mesh.chain.pace import create_declarations, get_pace_seconds
-from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, PaceDeclaration, Upgrade
+from loom_mesh.chain.pace import get_pace_seconds
+from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, PaceDeclaration
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -40,7 +39,7 @@ def test_cut_off_node_confirms_no_base_that_is_three_epochs_behind(epoch, own_fa
     assert not core.services.is_base_current(epoch)
 
 
-def test_three_of_seven_declarations_do_not_move_the_pace_and_protocol_1_has_none():
+def test_three_of_seven_declarations_do_not_move_the_pace():
     rules = Simulation(create_small_config(node_count=4)).rules
     initial_state, bodies = rules.create_initial_state(), [(PaceDeclaration(2000),)] * 7
     state = rules.apply_bodies(initial_state, bodies)
@@ -48,5 +47,3 @@ def test_three_of_seven_declarations_do_not_move_the_pace_and_protocol_1_has_non
         false_body = (PaceDeclaration(milliseconds),) * 7
         assert get_pace_seconds(rules.apply_bodies(state, [false_body] * 3)) == 2
         assert get_pace_seconds(rules.apply_bodies(state, [false_body] * 4)) == expected_seconds
-    old_state = replace(initial_state, upgrade=Upgrade(1, "0"))
-    assert rules.apply_bodies(old_state, bodies).pace_declarations == create_declarations(old_state, 2) == ()

@@ -13,7 +13,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
-from loom_mesh.chain.records import KEY_HASH_BYTES, RUN_PREFIX_BYTES, ArchivedTasks, LateProof
+from loom_mesh.chain.records import KEY_HASH_BYTES, RUN_PREFIX_BYTES, LateProof, OpenTasks
 from loom_mesh.chain.result_proofs import mark_credited_tasks, opens_commitment, select_proved_tasks
 from loom_mesh.chain.retained_credit import get_key_hash, list_creditable_epochs, list_displaced_keys
 from loom_mesh.chain.state import ChainState
@@ -35,26 +35,26 @@ def _pack_table(layout: struct.Struct, table: Mapping[Any, Any]) -> bytes:
     return b"".join(layout.pack(key, value) for key, value in sorted(table.items()) if value)
 
 
-def list_owned_epochs(tasks: ArchivedTasks, key_hash: bytes) -> list[int]:
+def list_owned_epochs(tasks: OpenTasks, key_hash: bytes) -> list[int]:
     """Return the epochs of the key's tasks in ascending order."""
     mask = _unpack_table(_OWNER, tasks.owners).get(key_hash, 0) if key_hash in tasks.owners else 0
     return [tasks.first_epoch + offset for offset in range(mask.bit_length()) if mask >> offset & 1]
 
 
-def count_registered_owners(state: ChainState, records: Iterable[ArchivedTasks]) -> int:
+def count_registered_owners(state: ChainState, records: Iterable[OpenTasks]) -> int:
     owners = {key_hash for tasks in records for key_hash in _unpack_table(_OWNER, tasks.owners)}
     return sum(get_key_hash(state, node_id) in owners for node_id in state.registry)
 
 
-def _remove_owned_tasks(tasks: ArchivedTasks, key_hash: bytes, mask: int) -> ArchivedTasks:
+def _remove_owned_tasks(tasks: OpenTasks, key_hash: bytes, mask: int) -> OpenTasks:
     if key_hash not in tasks.owners:
         return tasks
     owners = _unpack_table(_OWNER, tasks.owners)
     return replace(tasks, owners=_pack_table(_OWNER, owners | {key_hash: owners.get(key_hash, 0) & ~mask}))
 
 
-def iterate_owned_tasks(state: ChainState, key_hash: bytes) -> Iterator[tuple[ArchivedTasks, list[int]]]:
-    for tasks in state.archived_tasks:
+def iterate_owned_tasks(state: ChainState, key_hash: bytes) -> Iterator[tuple[OpenTasks, list[int]]]:
+    for tasks in state.open_tasks:
         if key_hash in tasks.owners and (epochs := list_owned_epochs(tasks, key_hash)):
             yield tasks, epochs
 
@@ -71,22 +71,22 @@ def _archive_tasks(run_id: bytes, state: ChainState, tasks: Iterable[Task]) -> C
     masks: defaultdict[tuple[int, int], Counter[bytes]] = defaultdict(Counter)  # By group and first epoch, and by key.
     commitments: defaultdict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)
     for (key_hash, group), items in itertools.groupby(sorted(set(tasks), reverse=True), key=lambda task: task[:2]):
-        first_epochs: list[int] = []  # Of the later results. The key of a period of protocol 1 covers only that period.
+        first_epochs: list[int] = []  # Of the later results.
         for _, _, epoch in items:
-            if (result := state.merged_results.get((group, epoch))) and not result.awaits_period_key:
+            if result := state.merged_results.get((group, epoch)):
                 first_epochs.append(result.first_epoch)
                 commitments[group, result.first_epoch][epoch - result.first_epoch] = result.commitment
             if (first_epoch := next((item for item in reversed(first_epochs) if item <= epoch), None)) is not None:
                 masks[group, first_epoch][key_hash] |= 1 << epoch - first_epoch
-    archive = {(item.run_prefix, item.group, item.first_epoch): item for item in state.archived_tasks}
+    archive = {(item.run_prefix, item.group, item.first_epoch): item for item in state.open_tasks}
     for window, added_masks in masks.items():
         key = run_id[:RUN_PREFIX_BYTES], *window
-        previous = archive.get(key) or ArchivedTasks(*key, b"", b"")
+        previous = archive.get(key) or OpenTasks(*key, b"", b"")
         owners = _unpack_table(_OWNER, previous.owners)
         owners |= {key_hash: mask | owners.get(key_hash, 0) for key_hash, mask in added_masks.items()}
         known_commitments = _unpack_table(_COMMITMENT, previous.commitments) | commitments[window]
-        archive[key] = ArchivedTasks(*key, _pack_table(_COMMITMENT, known_commitments), _pack_table(_OWNER, owners))
-    return replace(state, archived_tasks=tuple(archive.values()))
+        archive[key] = OpenTasks(*key, _pack_table(_COMMITMENT, known_commitments), _pack_table(_OWNER, owners))
+    return replace(state, open_tasks=tuple(archive.values()))
 
 
 def archive_displaced_absentees(run_id: bytes, state: ChainState) -> ChainState:
@@ -103,11 +103,11 @@ def void_tasks_of_offenders(parent: ChainState, state: ChainState) -> ChainState
         if node_id in parent.banned or state.is_creditable(ban, 0):
             continue
         key_hash = get_key_hash(state, node_id)
-        archive = (_remove_owned_tasks(tasks, key_hash, ~0) for tasks in state.archived_tasks)
+        archive = (_remove_owned_tasks(tasks, key_hash, ~0) for tasks in state.open_tasks)
         state = replace(
             state,
             absentees={key: item for key, item in state.absentees.items() if key != key_hash},
-            archived_tasks=tuple(tasks for tasks in archive if tasks.owners),
+            open_tasks=tuple(tasks for tasks in archive if tasks.owners),
         )
     return state
 
@@ -128,7 +128,7 @@ def build_late_proof_message(key_hash: bytes) -> bytes:
     return hash_values("late proof", key_hash)
 
 
-def opens_archived_task(proof: LateProof, tasks: ArchivedTasks) -> bool:
+def opens_archived_task(proof: LateProof, tasks: OpenTasks) -> bool:
     commitment = _unpack_table(_COMMITMENT, tasks.commitments).get(proof.epoch - tasks.first_epoch)
     salt = create_commitment_salt(proof.epoch, proof.group)
     return tasks.group == proof.group and commitment == hash_update_key(salt, proof.key)
@@ -157,5 +157,5 @@ def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState
         return None
     proved_mask = _unpack_table(_OWNER, proved.owners)[proof.key_hash] & ((2 << proof.epoch - proved.first_epoch) - 1)
     remainder = _remove_owned_tasks(proved, proof.key_hash, proved_mask)
-    archive = (remainder if tasks is proved else tasks for tasks in state.archived_tasks)
-    return replace(state, archived_tasks=tuple(tasks for tasks in archive if tasks.owners)), proved_mask.bit_count()
+    archive = (remainder if tasks is proved else tasks for tasks in state.open_tasks)
+    return replace(state, open_tasks=tuple(tasks for tasks in archive if tasks.owners)), proved_mask.bit_count()

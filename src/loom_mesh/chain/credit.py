@@ -49,14 +49,6 @@ def count_credit_delay_epochs(assignment: Assignment) -> int:
     return count_period_epochs(assignment) + claim_epoch_count + RECEIPT_DELAY_EPOCHS
 
 
-def _is_closed_by_upgrade(state: ChainState, assignment: Assignment, period: CreditPeriod) -> bool:
-    """A node of release 0.2.0 exits at the upgrade, and could not derive the secret of a period that grew after it."""
-    if state.has_protocol_2 and not assignment.settings.has_protocol_2:
-        return True
-    result = state.merged_results.get((period.group, period.last_epoch))
-    return result is not None and result.awaits_period_key
-
-
 def advance_periods(
     state: ChainState, assignment: Assignment, merged_groups: Container[int]
 ) -> tuple[CreditPeriod, ...]:
@@ -65,7 +57,7 @@ def advance_periods(
     A merged sketch proves that its attesters ran the earlier tasks of its residual, so omitted ones earn credit too.
     """
     epoch, era, epoch_count = assignment.epoch, assignment.era, count_period_epochs(assignment)
-    periods, has_protocol_2 = state.credit_periods, state.has_protocol_2
+    periods = state.credit_periods
     kept = {
         (item.group, item.first_epoch): item for item in periods if locate_attempt(item, epoch)[0] < MAX_ATTEMPT_COUNT
     }
@@ -75,12 +67,12 @@ def advance_periods(
             continue
         first_epoch = max(start_epoch, epoch - MAX_OMITTED_EPOCHS)
         if (previous := latest.get(group)) and previous.first_epoch >= start_epoch:
-            is_open = epoch <= previous.claim_epoch and not _is_closed_by_upgrade(state, assignment, previous)
+            is_open = epoch <= previous.claim_epoch
             first_epoch = previous.first_epoch if is_open else max(first_epoch, previous.last_epoch + 1)
         members, claim_epoch = assignment.groups[group], epoch + (group - epoch) % epoch_count
         attester_count = len(era.get_attesters(group))
         credited = dict.fromkeys(members, 0)
-        if has_protocol_2 and (extended := kept.get((group, first_epoch))):  # Proofs and departed newcomers remain.
+        if extended := kept.get((group, first_epoch)):  # Proofs and departed newcomers remain.
             credited.update(zip(extended.members, extended.credited, strict=True))
         members, masks = tuple(credited), tuple(credited.values())
         kept[group, first_epoch] = CreditPeriod(
@@ -89,9 +81,9 @@ def advance_periods(
     return tuple(kept.values())
 
 
-def is_settled(period: CreditPeriod, epoch: int, has_protocol_2: bool) -> bool:
+def is_settled(period: CreditPeriod, epoch: int) -> bool:
     """Return whether every member has all credit, or some has and the others have had time for receipts and proofs."""
-    is_overdue = locate_attempt(period, epoch)[0] >= PROOF_ATTEMPT + 2 * has_protocol_2
+    is_overdue = locate_attempt(period, epoch)[0] >= PROOF_ATTEMPT + 2
     return set(period.credited) == {period.epoch_mask} or (bool(period.key) and is_overdue)
 
 

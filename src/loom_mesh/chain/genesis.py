@@ -3,17 +3,16 @@
 import functools
 import ipaddress
 from collections.abc import Sequence
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import Struct
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.chain.records import (
     AdoptWeights,
-    ArchivedTasks,
     Authority,
     Digest,
     ExpiredAccount,
@@ -21,11 +20,11 @@ from loom_mesh.chain.records import (
     Index,
     LateProof,
     NodeAddress,
+    OpenTasks,
     Profile,
     PublicKey,
     Signature,
     Steering,
-    Upgrade,
     build_possession_message,
     hash_public_key,
 )
@@ -34,7 +33,9 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
 
-INITIAL_UPGRADES = {3: Upgrade(1, "0"), 4: Upgrade(2, "0.3.0")}  # By genesis version.
+GENESIS_VERSION: Final = 5
+
+StructT = TypeVar("StructT", bound=Struct)
 
 
 class Member(Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,7 +65,7 @@ class InheritedState(Struct, frozen=True, forbid_unknown_fields=True):
     first_sequence_index: int = 0
     merged_token_count: int = 0
     is_finished: bool = False
-    archived_tasks: tuple[ArchivedTasks, ...] | UnsetType = UNSET
+    open_tasks: tuple[OpenTasks, ...] = ()
 
 
 def create_default_inheritance(config: RunConfig, admission_key: bytes) -> InheritedState:
@@ -85,13 +86,17 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     block_hash: Digest
     weights_root: Digest  # Of this run's checkpoint 0.
     accounts: tuple[ExpiredAccount, ...]
-    # Genesis version 3 lacks the fields below.
-    state: InheritedState | UnsetType = UNSET
-    earlier_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Its own predecessors, the latest first.
-    adoption: AdoptWeights | UnsetType = UNSET  # If set, the weights are those of its epoch instead of `epoch`.
-    replaced_run_ids: tuple[Digest, ...] | UnsetType = UNSET  # Abandoned successors, whose tickets stay valid.
-    lowest_loss: float | UnsetType = UNSET  # As the migrating node knew it. Only the divergence alarm uses it.
-    late_proofs: tuple[LateProof, ...] | UnsetType = UNSET  # `accounts` includes their credit, and no block does.
+    state: InheritedState
+    earlier_run_ids: tuple[Digest, ...] = ()  # Its own predecessors, the latest first.
+    adoption: AdoptWeights | None = None  # If set, the weights are those of its epoch instead of `epoch`.
+    replaced_run_ids: tuple[Digest, ...] = ()  # Abandoned successors, whose tickets stay valid.
+    lowest_loss: float | None = None  # As the migrating node knew it. Only the divergence alarm uses it.
+    late_proofs: tuple[LateProof, ...] = ()  # `accounts` includes their credit, and no block does.
+
+
+def compute_plan_checksum(config: RunConfig, member_count: int, plan: Plan) -> bytes:
+    """It detects an edit of a plan or of its inputs without the planner, whose results differ between releases."""
+    return hash_values("plan", config.model, config.training, config.mesh, member_count, plan)
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -100,13 +105,14 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     admission_key: PublicKey
     members: tuple[Member, ...]
     seed: bytes
-    version: Literal[3, 4] = 4  # It selects the protocol of the first block.
+    plan_checksum: Digest
+    version: Literal[5] = GENESIS_VERSION
     predecessor: Predecessor | None = None
 
     def __post_init__(self) -> None:
-        if not self.members or self.plan != create_plan(self.config, len(self.members), self.version):
-            raise ValueError("the plan is not the one that the settings and members give, so the genesis is damaged")
-        if self.predecessor and self.version > 3:
+        if not self.members or self.plan_checksum != compute_plan_checksum(self.config, len(self.members), self.plan):
+            raise ValueError("plan_checksum does not match the plan, settings and members, so the genesis is damaged")
+        if self.predecessor:
             banned_hashes = {account.key_hash for account in self.predecessor.accounts if account.is_banned}
             for member in self.members:
                 if hash_public_key(member.identity.public_key) in banned_hashes:
@@ -119,20 +125,20 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @property
     def inherited_state(self) -> InheritedState:
-        if self.predecessor is None or self.predecessor.state is UNSET:
+        if self.predecessor is None:
             return create_default_inheritance(self.config, self.admission_key)
         return self.predecessor.state
 
     @property
     def ancestor_run_ids(self) -> tuple[bytes, ...]:
         """The runs that this one continues, the latest first."""
-        return (self.predecessor.run_id, *(self.predecessor.earlier_run_ids or ())) if self.predecessor else ()
+        return (self.predecessor.run_id, *self.predecessor.earlier_run_ids) if self.predecessor else ()
 
     @property
     def ticket_run_ids(self) -> tuple[bytes, ...]:
         """The runs whose tickets admit a node to this one."""
         replaced_run_ids = self.predecessor.replaced_run_ids if self.predecessor else ()
-        return self.run_id, *self.ancestor_run_ids, *(replaced_run_ids or ())
+        return self.run_id, *self.ancestor_run_ids, *replaced_run_ids
 
     def find_inherited_account(self, public_key: bytes) -> ExpiredAccount | None:
         accounts, key_hash = self.predecessor.accounts if self.predecessor else (), hash_public_key(public_key)
@@ -190,6 +196,12 @@ def create_genesis(
         raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
     plan = create_plan(config, len(members))
     validate_group_count(config.mesh, len(members))
-    genesis = Genesis(config, plan, admission_key, tuple(members), seed, predecessor=predecessor)
-    # Decoding validates the settings and converts integers in float fields, so `run_id` equals that of the stored file.
-    return msgspec.json.decode(msgspec.json.encode(genesis), type=Genesis)
+    config, plan = _decode_as_stored(config), _decode_as_stored(plan)
+    checksum = compute_plan_checksum(config, len(members), plan)
+    genesis = Genesis(config, plan, admission_key, tuple(members), seed, checksum, predecessor=predecessor)
+    return _decode_as_stored(genesis)
+
+
+def _decode_as_stored(value: StructT) -> StructT:
+    """Decoding validates `value` and converts integers in float fields, so its hash equals that of the stored file."""
+    return msgspec.json.decode(msgspec.json.encode(value), type=type(value))

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.absence import WITNESS_COUNT
 from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_verdict
@@ -32,7 +33,6 @@ from loom_mesh.chain.records import (
     Operation,
     PaceDeclaration,
     Presence,
-    ProvenJoin,
     Receipt,
     RemoveKey,
     ResultProof,
@@ -61,7 +61,6 @@ from loom_mesh.crypto.signatures import FailureCounter, SignatureScheme
 # A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
 MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Join: 128,  # 4,000 nodes with four-minute epochs lose 80 in each.
-    ProvenJoin: 128,
     Presence: 256,
     Departure: 4,
     Attendance: 3,
@@ -92,12 +91,12 @@ class StateEditor:
     def apply_body(self, operations: Iterable[Operation]) -> None:
         """Invalid operations count towards the limit of their kind too.
 
-        No honest leader selects an invalid signature, so under protocol 2 the first one exhausts that limit.
+        No honest leader selects an invalid signature, so the first one exhausts that limit.
         """
         for operation in operations:
             kind, failure_count = type(operation), self._scheme.failure_count
             if not self.apply_operation(operation):
-                is_forged = self._state.has_protocol_2 and self._scheme.failure_count > failure_count
+                is_forged = self._scheme.failure_count > failure_count
                 self._operation_counts[kind] += MAX_OPERATION_COUNTS[kind] if is_forged else 1
 
     def apply_operation(self, operation: Operation) -> bool:
@@ -115,7 +114,7 @@ class StateEditor:
                 self._activate_change(steering.change)
             else:
                 pending.append(steering)
-        if self._state.has_protocol_2 and not has_same_signers(authority, self._state.authority):
+        if not has_same_signers(authority, self._state.authority):
             pending.clear()  # Only the retired keys have signed them.
         self._registry.ban_nodes(list_false_accusers(self._audits), "false_accusation")
         periods = tuple(self._periods.values())
@@ -162,9 +161,8 @@ class StateEditor:
             case Steering():
                 return self._apply_steering(operation)
             case PaceDeclaration():
-                if self._state.has_protocol_2:
-                    self._state = replace(self._state, pace_declarations=append_declaration(self._state, operation))
-                return self._state.has_protocol_2
+                self._state = replace(self._state, pace_declarations=append_declaration(self._state, operation))
+                return True
 
     def _activate_change(self, change: Change) -> None:
         match change:
@@ -181,7 +179,7 @@ class StateEditor:
                 self._registry.revoke_invitation(change.invitation_id, change.expiry_epoch)
             case Authority():
                 self._state = replace(self._state, authority=change)
-            case Upgrade() if change.protocol_version > self._state.upgrade.protocol_version:
+            case Upgrade() if change.protocol_version > PROTOCOL_VERSION:
                 self._state = replace(self._state, upgrade=change)
 
     def _apply_steering(self, steering: Steering) -> bool:

@@ -43,5 +43,5 @@ def create_declarations(state: ChainState, measured_seconds: float) -> tuple[Pac
     close_count = sum(
         abs(declared - milliseconds) <= MAX_UNDECLARED_DEVIATION * milliseconds for declared in state.pace_declarations
     )
-    is_due = state.has_protocol_2 and milliseconds and close_count < DECLARATION_COUNT
+    is_due = milliseconds and close_count < DECLARATION_COUNT
     return (PaceDeclaration(milliseconds),) if is_due else ()

@@ -60,7 +60,7 @@ class Profile(Record, frozen=True):
 
     reachability: Reachability = PUBLIC
     uplink_bytes_per_second: Index = 0  # 0 stands for the planned rate.
-    protocol_version: Index = PROTOCOL_VERSION  # The latest that the node implements.
+    protocol_version: Index = PROTOCOL_VERSION  # The latest that the node is ready to run.
     tokens_per_second: Index = 0  # 0 until the node has measured it, and in a run with a fixed task size.
     prepared_epoch: Index = 0  # The node has stored the weights of this epoch for an adoption.
     lacks_history: bool = False  # The node has not yet fetched its share of the old ledger.
@@ -144,12 +144,7 @@ class Join(Record, frozen=True, tag=0):
     nonce: RecoveryNonce = b""  # From a node without a vote log. A block that holds it is newer than that loss.
     epoch: Index = 0  # The latest that the joiner knew. The Join expires, so that nobody can replay it.
     invitation: InvitationProof | None = None
-
-
-class ProvenJoin(Join, frozen=True, tag=83):
-    """The Join of protocol 2. Without `transport_signature`, a joiner could take another's transport key."""
-
-    transport_signature: Ed25519Signature = b""  # Under the transport key, over the identity.
+    transport_signature: Ed25519Signature = b""  # Over the identity, so that no joiner takes another's transport key.
 
 
 class Presence(Record, frozen=True, tag=1):
@@ -206,7 +201,7 @@ class ResultProof(Record, frozen=True, tag=61):
     signature: Ed25519Signature
 
 
-class ArchivedTasks(Record, frozen=True):
+class OpenTasks(Record, frozen=True):
     """The uncredited tasks of one group from `first_epoch` on. Each affects the results of the later ones."""
 
     run_prefix: bytes  # Of the id of the run that assigned them.
@@ -217,7 +212,7 @@ class ArchivedTasks(Record, frozen=True):
 
 
 class LateProof(Record, frozen=True, tag=62):
-    """Like a `ResultProof`, for `ArchivedTasks`."""
+    """Like a `ResultProof`, for `OpenTasks`."""
 
     key_hash: KeyHash
     epoch: Index
@@ -261,7 +256,7 @@ class Verdict(Record, frozen=True, tag=6):
 class Forgery(Record, frozen=True, tag=7):
     """The attestation of a training result. It bans its signers if a jury has found that result invalid.
 
-    Under protocol 2, it also supplies a commitment that the manifest of a recent block lacks.
+    It also supplies a commitment that the manifest of a recent block lacks.
     """
 
     statement: Statement
@@ -314,6 +309,8 @@ class Authority(Record, frozen=True, tag=3):
 
 
 class Upgrade(Record, frozen=True, tag=4):
+    """The block that activates it is the last of its run."""
+
     protocol_version: Index
     release: Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+]{1,32}\Z")]  # The first version of loom-mesh that has it.
 
@@ -346,7 +343,6 @@ QuorumOperation: TypeAlias = Presence | Departure | Attendance | Absence  # They
 Operation: TypeAlias = (
     QuorumOperation
     | Join
-    | ProvenJoin
     | Receipt
     | ResultProof
     | LateProof

@@ -85,7 +85,7 @@ class RegistryEditor:
             and not state.has_public_key(identity.public_key)
             and state.find_node_id(identity.transport_key) is None
             and keys.isdisjoint(self._joined_keys)
-            and (has_proven_transport_key(join) if state.has_protocol_2 else type(join) is Join)
+            and has_proven_transport_key(join)
             and (not expired.is_banned if expired else self._is_admitted(join))
             and scheme.verify_signature(
                 [identity.public_key], build_operation_message(self._genesis.run_id, join), join.signature
@@ -170,21 +170,14 @@ class RegistryEditor:
         self._used_invitations[invitation_id] = max(expiry_epoch, self._used_invitations.get(invitation_id, 0))
 
     def build_state(self, state: ChainState, leader: int) -> ChainState:
-        """Remove outdated, leaving, banned and absent nodes, and return `state` with the edited fields."""
+        """Remove leaving, banned and absent nodes, and return `state` with the edited fields."""
         registry, leavers = set(self._registry), sorted(self._list_leavers())
-        if (version := state.upgrade.protocol_version) > self._state.upgrade.protocol_version:
-            registry = {node_id for node_id in registry if self._accounts[node_id].profile.protocol_version >= version}
-        if self._state.has_protocol_2:
-            unavailable = {*self.banned, *self.absences.list_nodes_with_misses()}
-            removed, leavers = select_departures(
-                self._accounts, registry, registry.intersection(leavers), unavailable, len(self._state.candidates.nodes)
-            )
-            registry.difference_update(removed)
-        # If too few nodes stay to finalize, the whole mesh is stopping. Any quorum of it can then resume the run.
-        elif len(registry.difference(leavers)) >= compute_quorum(MIN_REGISTRY_SIZE):
-            registry.difference_update(leavers[: max(0, len(registry) - MIN_REGISTRY_SIZE)])
-        absent = self.absences.list_absent_nodes(leader)
-        if absent and self._state.has_protocol_2:
+        unavailable = {*self.banned, *self.absences.list_nodes_with_misses()}
+        removed, leavers = select_departures(
+            self._accounts, registry, registry.intersection(leavers), unavailable, len(self._state.candidates.nodes)
+        )
+        registry.difference_update(removed)
+        if absent := self.absences.list_absent_nodes(leader):
             public_nodes = select_public_nodes(self._accounts, registry.difference(self.banned))
             if public_nodes and public_nodes.issubset(absent):  # Nodes behind NAT keep sending to a registered one.
                 absent.remove(next(filter(public_nodes.__contains__, reversed(absent))))
@@ -220,17 +213,14 @@ class RegistryEditor:
         """Nothing shows that a newcomer can vote, so it waits for the evictions that lower the quorum, if any can."""
         state = self._state
         absent = self._registry.intersection(self.absences.list_nodes_with_misses(SUSPECT_MISS_COUNT))
-        if not (state.has_protocol_2 and absent and len(state.registry) > MIN_REGISTRY_SIZE):
+        if not (absent and len(state.registry) > MIN_REGISTRY_SIZE):
             return False
         if state.roster.public_nodes and absent.issuperset(state.roster.public_nodes):  # The last one is never evicted.
             return False
         return len(state.registry) - len(absent) < compute_quorum(len(self._registry) + 1)
 
     def _is_current(self, operation: Join | Presence) -> bool:
-        return (
-            0 <= self._state.epoch - operation.epoch < count_valid_epochs(self._state, operation)
-            and operation.profile.protocol_version >= self._state.upgrade.protocol_version
-        )
+        return 0 <= self._state.epoch - operation.epoch < count_valid_epochs(self._state, operation)
 
     def _is_admitted(self, join: Join) -> bool:
         if join.invitation and join.invitation.invitation_id in self._used_invitations:

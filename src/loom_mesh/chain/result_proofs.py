@@ -1,11 +1,8 @@
 """Credit that needs no other member of the group.
 
-Under protocol 2, the commitment of a merged update covers a public key whose secret is the update's `change_hash`. That
+The commitment of a merged update covers a public key whose secret is the update's `change_hash`. That
 hash depends on every task since the group's offset was cleared, so one signature proves all of them. See
 journal/bugs/credit-needs-absent-peers.md.
-
-A commitment of protocol 1 covers no key, so after an upgrade the attested key of each such period takes its place. See
-journal/bugs/upgrade-drops-open-credit.md.
 """
 
 from collections.abc import Iterable
@@ -33,8 +30,7 @@ def lacks_commitment(state: ChainState, epoch: int, group: int) -> bool:
     """Return whether an update awaits credit that no proof can give, as when its block lacks a merged slice."""
     later_results = (state.merged_results.get((group, later)) for later in range(epoch, state.epoch + 1))
     return (
-        state.has_protocol_2
-        and state.find_merged_epoch(epoch) is not None
+        state.find_merged_epoch(epoch) is not None
         and not any(result and result.first_epoch <= epoch for result in later_results)
         and any(
             period.group == group and epoch in period.epochs and min(period.credited) < period.epoch_mask
@@ -62,25 +58,12 @@ def add_attested_commitment(verifier: Verifier, state: ChainState, item: Forgery
     return replace(state, merged_results=state.merged_results | {(group, epoch): result})
 
 
-def _commit_period_keys(results: MergedResults, periods: Iterable[CreditPeriod]) -> None:
-    for period in periods:
-        task = period.group, period.last_epoch
-        if period.key and task in results and results[task].awaits_period_key:
-            salt = create_commitment_salt(period.last_epoch, period.group)
-            results[task] = MergedResult(period.first_epoch, hash_update_key(salt, period.key))
-
-
 def advance_results(state: ChainState, periods: tuple[CreditPeriod, ...], merged: MergedEpoch) -> MergedResults:
     """Add the updates of `merged`, and keep only those for which an absentee or a member of `periods` lacks credit."""
     assignment, results = merged.assignment, dict(state.merged_results)
-    if assignment.settings.has_protocol_2:
-        for group, commitment in enumerate(merged.commitments):
-            if commitment:
-                results[group, assignment.epoch] = _create_result(assignment, group, commitment)
-    else:
-        for period in (*state.credit_periods, *periods):
-            results.setdefault((period.group, period.last_epoch), MergedResult(period.first_epoch, b""))
-    _commit_period_keys(results, state.credit_periods)
+    for group, commitment in enumerate(merged.commitments):
+        if commitment:
+            results[group, assignment.epoch] = _create_result(assignment, group, commitment)
     keys = [(task.group, task.epoch) for absentee in state.absentees.values() for task in absentee.tasks]
     keys += ((item.group, epoch) for item in periods if min(item.credited) < item.epoch_mask for epoch in item.epochs)
     return {key: results[key] for key in keys if key in results}

@@ -71,8 +71,7 @@ def advance_absentees(
 ) -> dict[bytes, Absentee]:
     """`state` is `parent` after the operations of the next block, and `periods` are those that outlast this block."""
     absentees, present = dict(state.absentees), _select_nodes(state, ABSENCE_MISS_COUNT)
-    # No earlier block of protocol 2 has recorded the nodes that are absent at an upgrade.
-    previous = _select_nodes(parent, EVICTION_MISS_COUNT) if parent.has_protocol_2 else set(range(len(parent.accounts)))
+    previous = _select_nodes(parent, EVICTION_MISS_COUNT)
     for node_id in sorted(previous - present):
         absentee = absentees.pop(key_hash := get_key_hash(state, node_id), Absentee(0))
         absentees[key_hash] = replace(absentee, last_epoch=parent.assignments[-1].epoch)

@@ -11,12 +11,12 @@ from loom_mesh.chain.planner import ExchangePlan
 from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
 from loom_mesh.chain.records import (
     AdoptWeights,
-    ArchivedTasks,
     Authority,
     Commitment,
     ExpiredAccount,
     Identity,
     Mismatch,
+    OpenTasks,
     Profile,
     Record,
     Steering,
@@ -137,15 +137,15 @@ class Assignment(Record, frozen=True, dict=True):
         controls = self.controls
         if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
             return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
-        if self.base_epoch == 0 and len(self.registry) > MAX_POLLED_FOUNDER_COUNT and self.settings.has_protocol_2:
+        if self.base_epoch == 0 and len(self.registry) > MAX_POLLED_FOUNDER_COUNT:
             return False
         is_suspended = self.era.is_provisional or controls.is_paused or self.base_epoch < controls.adoption_epoch
         return not is_suspended and not 0 < controls.final_epoch < self.training_epoch
 
     @property
     def training_epoch(self) -> int:
-        """One more than the earlier epochs with a task, those of earlier runs included. Protocol 1 counts any epoch."""
-        return self.epoch + self.settings.rate_schedule.epoch_offset
+        """One more than the earlier epochs with a task, those of earlier runs included."""
+        return self.epoch + self.settings.epoch_offset
 
     @property
     def adoption(self) -> AdoptWeights | None:
@@ -238,11 +238,7 @@ class CreditPeriod(Record, frozen=True):
 
 class MergedResult(NamedTuple):
     first_epoch: int  # The first task that affects the update's `change_hash`.
-    commitment: Commitment  # For the last task of a period of protocol 1, it covers the period's key instead.
-
-    @property
-    def awaits_period_key(self) -> bool:
-        return not self.commitment
+    commitment: Commitment
 
 
 class RetainedTask(NamedTuple):
@@ -317,31 +313,23 @@ class ChainState(Record, frozen=True, dict=True):
     audits: AuditState
     authority: Authority
     controls: TrainingControls  # Those of the latest assignment.
-    upgrade: Upgrade  # The active protocol version.
     steering_count: int = 0
     pending_steering: tuple[Steering, ...] = ()
     restore_points: tuple[tuple[int, bytes], ...] = ()  # The epochs that can be adopted, each with its weights root.
     is_finished: bool = False  # No further block follows.
-    # Protocol 2 adds the fields below. Each keeps its default until `has_protocol_2`.
-    has_left_protocol_1: bool = False  # Set one block after `upgrade`, so that release 0.2.0 can compute that state.
+    upgrade: Upgrade | None = None  # The one that has ended the run, which a successor continues.
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
     merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
     absentees: dict[bytes, Absentee] = msgspec.field(default_factory=dict)  # By key hash, the earliest absence first.
-    archived_tasks: tuple[ArchivedTasks, ...] = ()
-
-    @property
-    def has_protocol_2(self) -> bool:
-        return self.upgrade.protocol_version >= 2 and self.has_left_protocol_1
+    open_tasks: tuple[OpenTasks, ...] = ()
 
     @property
     def trained_epoch_count(self) -> int:
         return self.assignments[0].training_epoch - 1
 
     def encode_fields(self) -> bytes:
-        """Return the bytes that `state_root` covers: the fields of the active protocol."""
-        values = msgspec.structs.astuple(self)
-        field_count = len(values) if self.has_protocol_2 else self.__struct_fields__.index("is_finished") + 1
-        return msgspec.msgpack.encode(values[:field_count])
+        """Return the bytes that `state_root` covers."""
+        return msgspec.msgpack.encode(self)
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:
@@ -391,7 +379,7 @@ class ChainState(Record, frozen=True, dict=True):
 
     def is_creditable(self, ban: Ban | None, epoch: int) -> bool:
         """Return whether a task of `epoch` earns credit. A removal proves no fault, so it voids no earlier task."""
-        return ban is None or (self.has_protocol_2 and ban.offence == "removal" and epoch <= ban.epoch)
+        return ban is None or (ban.offence == "removal" and epoch <= ban.epoch)
 
     def has_public_key(self, public_key: bytes) -> bool:
         return public_key in self._account_index

@@ -5,8 +5,11 @@ from collections import Counter
 
 from msgspec.structs import asdict, replace
 
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.records import AdoptWeights, Authority, Block, ChangeTraining, Steering, Upgrade
 from loom_mesh.chain.state import ChainState, TrainingControls
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
 
@@ -55,6 +58,8 @@ def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tupl
         ready_count = sum(item.prepared_epoch == change.source_epoch for item in profiles)
     else:
         ready_count = sum(item.protocol_version >= change.protocol_version for item in profiles)
+    if len(profiles) <= MIN_REGISTRY_SIZE and max(state.missed_heartbeats.values(), default=0) >= EVICTION_MISS_COUNT:
+        return ready_count, compute_quorum(len(profiles))  # A larger registry would evict the stopped node.
     return ready_count, -(-READY_PERCENT * len(profiles) // 100)
 
 
@@ -82,8 +87,6 @@ def has_training_ended(state: ChainState) -> bool:
     controls, (current, *later) = state.controls, state.assignments
     if not controls.final_epoch or any(assignment.has_task for assignment in later):
         return False
-    if not state.has_protocol_2:
-        return controls.final_epoch <= current.epoch
     awaits_adoption = controls.adoption_epoch > current.epoch or any(
         isinstance(item.change, AdoptWeights) and item.epoch <= state.assignments[-1].epoch + 1
         for item in state.pending_steering

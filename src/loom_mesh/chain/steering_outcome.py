@@ -4,6 +4,7 @@ import math
 
 from msgspec.structs import replace
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.records import (
     AdoptWeights,
     Authority,
@@ -17,16 +18,14 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import change_controls, has_same_signers, schedule_change
 
-_UPGRADE_ADVICE = "activate protocol 2 with `loom steer upgrade 2 0.3.0`"
-
 
 def explain_futile_change(state: ChainState, steering: Steering) -> str | None:
     """Return why `steering` would not do what it says if the block after `state` accepted it."""
     match steering.change:
         case _ if state.is_finished:
             return f"the run finished at epoch {state.epoch}"
-        case Upgrade(protocol_version) if protocol_version <= state.upgrade.protocol_version:
-            return f"{protocol_version=} is not above the active {state.upgrade.protocol_version}"
+        case Upgrade(protocol_version) if protocol_version <= PROTOCOL_VERSION:
+            return f"{protocol_version=} is not above the active {PROTOCOL_VERSION}"
         case RevokeInvitation(invitation_id) if invitation_id in state.used_invitations:
             return "the invitation is already used or revoked; `loom steer remove` bans a node that has joined"
         case ChangeTraining(final_epoch=int(final_epoch)) if state.epoch < final_epoch <= state.trained_epoch_count:
@@ -40,7 +39,7 @@ def explain_futile_schedule(state: ChainState) -> dict[int, str]:
     rotation: Steering | None = None
     epoch, task_count = latest.epoch + 1, latest.training_epoch - (not latest.has_task)
     for steering in sorted(state.pending_steering, key=lambda item: item.epoch):
-        change, is_held = steering.change, controls.is_paused and state.has_protocol_2
+        change, is_held = steering.change, controls.is_paused
         end_epoch = math.inf  # The first without a task.
         if controls.final_epoch and not is_held:
             end_epoch = epoch + controls.final_epoch - task_count
@@ -54,18 +53,13 @@ def explain_futile_schedule(state: ChainState) -> dict[int, str]:
         if rotation and steering.epoch > max(rotation.epoch, state.epoch + 1) + is_training * len(state.assignments):
             reasons[steering.number] = f"change {rotation.number} retires its steering keys before it is due"
             continue
-        if isinstance(change, Authority) and state.has_protocol_2 and not has_same_signers(state.authority, change):
+        if isinstance(change, Authority) and not has_same_signers(state.authority, change):
             rotation = rotation or steering
         task_count += 0 if is_held else activation_epoch - epoch
         epoch = activation_epoch
-        if isinstance(change, AdoptWeights) and controls.final_epoch and not state.has_protocol_2:
-            reasons[steering.number] = f"under protocol 1, the run can end before the adoption; {_UPGRADE_ADVICE}"
-        elif isinstance(change, ChangeTraining):
+        if isinstance(change, ChangeTraining):
             controls = change_controls(controls, change)
-            if controls.is_paused and controls.final_epoch and not state.has_protocol_2:
-                advice = f"{_UPGRADE_ADVICE}, or first remove the end with `loom steer train --final-epoch 0`"
-                reasons[steering.number] = f"under protocol 1, a paused run still reaches its final_epoch; {advice}"
-            elif 0 < controls.final_epoch <= task_count and change.final_epoch is None and change.is_paused is None:
+            if 0 < controls.final_epoch <= task_count and change.final_epoch is None and change.is_paused is None:
                 reasons[steering.number] = f"all tasks up to final_epoch={controls.final_epoch} precede it"
     return reasons
 
@@ -75,15 +69,8 @@ def explain_failed_change(parent: ChainState, body: Body, state: ChainState, ste
     change, accepted = steering.change, next(item for item in body if isinstance(item, Steering))
     if replace(accepted, signatures=()) != replace(steering, signatures=()):
         return f"another change took number={steering.number}; create this one again"
-    pending_numbers = [item.number for item in state.pending_steering]
-    if steering.number in pending_numbers:
-        if state.is_finished:
-            return f"the run finished at epoch {state.epoch}"
-    elif isinstance(change, Authority) and pending_numbers and not has_same_signers(parent.authority, change):
-        return (
-            f"the keys are replaced, but protocol 1 keeps the changes {pending_numbers} that the old keys scheduled; "
-            f"to withdraw them, {_UPGRADE_ADVICE}, and change the steering keys again"
-        )
+    if state.is_finished and any(item.number == steering.number for item in state.pending_steering):
+        return f"the run finished at epoch {state.epoch}"
     if isinstance(change, RevokeInvitation) and any(
         isinstance(item, Join)
         and item.invitation

@@ -89,18 +89,10 @@ class Topology(Record, frozen=True):
                 missing.append(merge)
         return missing
 
-    def replace_mergers(self, mergers: tuple[int, ...], miss_counts: dict[int, int]) -> tuple[int, ...]:
-        """Give each merge that keeps failing to the next of the groups with the fewest merges."""
-        groups = list(mergers)
-        for merge in sorted(merge for merge, count in miss_counts.items() if count >= MAX_MERGER_MISS_COUNT):
-            others = [(groups[merge] + offset) % self.group_count for offset in range(1, self.group_count)]
-            groups[merge] = min(others, key=Counter(groups).__getitem__, default=groups[merge])
-        return tuple(groups)
-
     def rotate_mergers(
         self, mergers: tuple[int, ...], miss_counts: dict[int, int], omitted_groups: Container[int]
     ) -> tuple[int, ...]:
-        """Protocol 2's `replace_mergers`. It skips `omitted_groups`, whose updates the latest blocks lack.
+        """Move each merge that keeps failing. It skips `omitted_groups`, whose updates the latest blocks lack.
 
         Only a merge's first move considers the load, since the group that it has just left has the fewest merges.
         """

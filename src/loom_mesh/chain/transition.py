@@ -5,7 +5,6 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.archived_credit import archive_displaced_absentees, archive_open_tasks, void_tasks_of_offenders
 from loom_mesh.chain.assignment import (
     advance_candidates,
@@ -18,7 +17,7 @@ from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_settled
-from loom_mesh.chain.genesis import INITIAL_UPGRADES, Genesis
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Block,
@@ -84,18 +83,12 @@ class ChainRules:
         buckets: dict[int, list[ExpiredAccount]] = {}
         for key_hash, account in inherited.items():
             buckets.setdefault(key_hash[0], []).append(account)
-        upgrade = INITIAL_UPGRADES[genesis.version]
         state = ChainState(
             epoch=0,
             block_hash=genesis.run_id,
             history_peaks=(genesis.run_id,),
             beacon=hash_values("initial beacon", genesis.seed),
-            accounts=tuple(
-                Account(
-                    member.identity, -1, replace(member.create_profile(), protocol_version=upgrade.protocol_version)
-                )
-                for member in genesis.members
-            ),
+            accounts=tuple(Account(member.identity, -1, member.create_profile()) for member in genesis.members),
             removal_epochs={},
             expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
             used_invitations={},
@@ -119,12 +112,10 @@ class ChainRules:
             audits=AuditState(),
             authority=inherited_state.authority,
             controls=inherited_state.controls[-1],
-            upgrade=upgrade,
             steering_count=inherited_state.steering_count,
             pending_steering=inherited_state.pending_steering,
             is_finished=inherited_state.is_finished,
-            has_left_protocol_1=upgrade.protocol_version >= 2,
-            archived_tasks=inherited_state.archived_tasks or (),
+            open_tasks=inherited_state.open_tasks,
         )
         state = replace(state, candidates=state.roster)
         depth = genesis.config.mesh.pipeline_depth
@@ -190,24 +181,15 @@ class ChainRules:
         return cached[2]
 
     def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
-        block, mesh, upgrade = content.block, self.genesis.config.mesh, parent.upgrade
-        if upgrade.protocol_version > PROTOCOL_VERSION:
-            raise ValueError(
-                f"epoch {block.epoch} needs protocol {upgrade.protocol_version}, but this build has protocol "
-                f"{PROTOCOL_VERSION}; install loom-mesh {upgrade.release} or later"
-            )
+        block, mesh = content.block, self.genesis.config.mesh
         state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
-        if upgrade.protocol_version >= 2 and not parent.has_protocol_2:
-            # Release 0.2.0 exits once it has decoded and verified this block, so its body is the last of protocol 1.
-            state = replace(state, has_left_protocol_1=True)
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state, merged.assignment, merged_groups)
-        if state.has_protocol_2:
-            state = replace(state, absentees=advance_absentees(parent, state, periods))
-            state = archive_displaced_absentees(self.genesis.run_id, void_tasks_of_offenders(parent, state))
-            state = replace(state, merged_results=advance_results(state, periods, merged))
+        state = replace(state, absentees=advance_absentees(parent, state, periods))
+        state = archive_displaced_absentees(self.genesis.run_id, void_tasks_of_offenders(parent, state))
+        state = replace(state, merged_results=advance_results(state, periods, merged))
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(
@@ -224,9 +206,10 @@ class ChainRules:
             credit_periods=periods,
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
-            is_finished=has_ended and all(is_settled(period, block.epoch, state.has_protocol_2) for period in periods),
         )
         state = replace(state, audits=advance_audits(state, mesh))
-        if state.has_protocol_2 and (state.audits.pending or (merged.assignment.has_task and state.merged_token_count)):
-            state = replace(state, is_finished=False)  # The block after the last task samples the last audits.
+        # The block after the last task samples the last audits.
+        awaits_audits = state.audits.pending or (merged.assignment.has_task and state.merged_token_count)
+        is_complete = has_ended and not awaits_audits and all(is_settled(period, block.epoch) for period in periods)
+        state = replace(state, is_finished=is_complete or state.upgrade is not None)
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

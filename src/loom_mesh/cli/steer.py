@@ -12,8 +12,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.audit.ledger import iterate_ledger, load_verified_state
-from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.genesis import Genesis
@@ -227,22 +227,14 @@ def _print_state(state: ChainState, first_fields: Sequence[tuple[str, str]] = ()
         ("Next number", str(state.steering_count + 1)),
         (f"Epoch {state.assignments[-1].epoch}", describe_change(state.controls)),
         ("Keys", describe_change(state.authority)),
-        ("Protocol version", str(state.upgrade.protocol_version)),
+        ("Protocol version", str(PROTOCOL_VERSION)),
     ]
+    if state.upgrade:
+        fields.append(("Ended for", f"{describe_change(state.upgrade)}; that release's `loom migrate` continues it"))
     for steering in state.pending_steering:
         fields.append(describe_steering(steering))
         if reason := explain_futile_schedule(state).get(steering.number):
             fields.append(("Problem", reason))
         if isinstance(steering.change, Upgrade | AdoptWeights):
             fields.append(("Ready nodes", "{} of {} needed".format(*count_ready_nodes(state, steering.change))))
-            fields += _describe_absent_nodes(state, steering)
     print_fields(fields)
-
-
-def _describe_absent_nodes(state: ChainState, steering: Steering) -> list[tuple[str, str]]:
-    """The smallest registry evicts nobody, and a change needs all of its nodes to be ready."""
-    absent = [node_id for node_id, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT]
-    if not absent or len(state.registry) > MIN_REGISTRY_SIZE or is_due(state, replace(steering, epoch=0)):
-        return []
-    names = ", ".join(repr(state.accounts[node_id].identity.name) for node_id in absent)
-    return [("Problem", f"the absent {names} stays registered; start it with this release, or admit one more node")]

@@ -100,9 +100,9 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
     rotate.add_argument(
         "--threshold", type=parse_count, required=True, metavar="K", help="signatures that a change needs"
     )
-    upgrade = add_parser("upgrade", "activate a protocol version once 85 percent of the nodes have it", _create_upgrade)
+    upgrade = add_parser("upgrade", "end the run for a later protocol once 85 percent are ready", _create_upgrade)
     upgrade.add_argument("protocol_version", type=parse_count, metavar="PROTOCOL", help="as `loom --version` prints it")
-    upgrade.add_argument("release", metavar="RELEASE", help="the version of loom-mesh that outdated nodes must install")
+    upgrade.add_argument("release", metavar="RELEASE", help="the version of loom-mesh that continues the run")
     return parsers
 
 

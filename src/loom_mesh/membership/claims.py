@@ -33,7 +33,10 @@ class TaskResult(NamedTuple):
 
 
 def iterate_proof_secrets(results: Mapping[int, TaskResult], first_epoch: int, epoch: int) -> Iterator[bytes]:
-    """Yield the change hash of `epoch`, then the secret of a period of protocol 1 from `first_epoch` to `epoch`."""
+    """Yield the change hash of `epoch`, then the secret of the period from `first_epoch` to `epoch`.
+
+    An inherited open task can have a commitment to either.
+    """
     yield results[epoch].change_hash
     epochs = range(first_epoch, epoch + 1)
     if all(item in results for item in epochs):

@@ -43,7 +43,7 @@ def list_archived_epochs(local: LocalState, state: ChainState) -> set[int]:
 
 def estimate_late_prover_count(state: ChainState) -> int:
     """After a migration, every member of the old run has a proof."""
-    return count_registered_owners(state, state.archived_tasks[-MAX_MIGRATED_RECORD_COUNT:])
+    return count_registered_owners(state, state.open_tasks[-MAX_MIGRATED_RECORD_COUNT:])
 
 
 def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
@@ -80,7 +80,7 @@ class LateProofExchange:
         self._digest = self._hash_credit()
 
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
-        if self._state.archived_tasks:
+        if self._state.open_tasks:
             self._outbox.emit(LateCreditChanged(self._state))
             self.add_proofs([*stored_proofs, *iterate_late_proofs(self._state, self._local.key.public_key, results)])
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
@@ -101,7 +101,7 @@ class LateProofExchange:
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
 
     def _hash_credit(self) -> bytes:
-        return hash_values("late credit", self._state.archived_tasks)[:LATE_DIGEST_BYTES]
+        return hash_values("late credit", self._state.open_tasks)[:LATE_DIGEST_BYTES]
 
     def _select_proofs(self) -> tuple[LateProof, ...]:
         """Return the latest proofs, and random earlier ones."""

@@ -10,7 +10,7 @@ from loom_mesh.chain.result_proofs import build_proof_message, opens_commitment
 from loom_mesh.chain.retained_credit import get_retained_tasks, list_uncredited_epochs
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
-from loom_mesh.membership.claims import TaskResult, iterate_proof_secrets
+from loom_mesh.membership.claims import TaskResult
 from loom_mesh.overlay.local_state import LocalState
 
 
@@ -38,13 +38,10 @@ def iterate_due_proofs(local: LocalState, results: Mapping[int, TaskResult], is_
         if node_id is None or merged is None:
             continue
         if covered := {task for task in due_tasks if (group, merged.first_epoch) <= task <= (group, epoch)}:
-            for secret in iterate_proof_secrets(results, merged.first_epoch, epoch):
-                proof = ResultProof(node_id, epoch, group, derive_update_key(secret), b"")
-                if opens_commitment(proof, merged):
-                    due_tasks -= covered
-                    message = build_proof_message(local.run_id, node_id)
-                    yield replace(proof, signature=sign_with_update(secret, message))
-                    break
+            secret = results[epoch].change_hash
+            if opens_commitment(proof := ResultProof(node_id, epoch, group, derive_update_key(secret), b""), merged):
+                due_tasks -= covered
+                yield replace(proof, signature=sign_with_update(secret, build_proof_message(local.run_id, node_id)))
 
 
 def estimate_prover_count(state: ChainState) -> int:

@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.admission import Ticket, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
@@ -60,7 +59,6 @@ def create_registration(
     `lag_epochs` is the mesh's lead over this node's tip. Each is a miss that `state` may not count yet.
     """
     key, (name, ticket, profile) = local.key, applicant
-    profile = replace(profile, protocol_version=PROTOCOL_VERSION)
     node_id = state.find_node_id(key.transport_key)
     needs_history = node_id not in state.registry and not state.has_history_quorum(len(state.registry) + 1)
     if node_id in state.banned or (needs_history and profile.lacks_history):
@@ -69,9 +67,7 @@ def create_registration(
         identity = Identity(key.public_key, key.transport_key, name)
         admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
         join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation)
-        if state.has_protocol_2:
-            join = prove_transport_key(join, key)
-        return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
+        return Registration(local.sign_operation(prove_transport_key(join, key)), MAX_REGISTRY_SIZE)
     if nonce and profile.lacks_history and must_await_history(state, node_id):
         return None  # A Presence without the nonce would cancel its misses, and departures would count on its vote.
     account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)

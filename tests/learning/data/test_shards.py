@@ -27,7 +27,7 @@ from loom_mesh.learning.data.dataset import (
     pin_data_config,
 )
 from loom_mesh.learning.data.prepare import prepare_shards
-from loom_mesh.learning.epoch_settings import EpochSettings, RateSchedule
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.export import hash_weights_file, write_weights_file
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.model import initialize_weights
@@ -290,7 +290,7 @@ def test_cache_serves_a_restart_during_an_outage_and_its_damage_is_a_miss(config
 
 def test_shared_batches_outlast_their_cached_blocks_for_a_restart_in_an_outage(config, mirror, tmp_path):
     run, cache_path = RunConfig(model=MODEL_PRESETS["tiny"], data=config), tmp_path / "cache"
-    settings = EpochSettings(1, 1, 1000, 0, 0, 8, final_epoch=RateSchedule(None, 0))
+    settings = EpochSettings(1, 1, 1000, 0, 0, 8)
 
     def compute_factors(run):
         learner = create_learner(run, mirror.url, "cpu", cache_directory=cache_path)
