@@ -52,7 +52,7 @@ class ChainBuilder:
 
     def sign_operation(self, operation, key=None):
         key = key or self.keys[operation.node_id]
-        if isinstance(operation, Join):
+        if isinstance(operation, Join) and not operation.transport_signature:
             operation = prove_transport_key(operation, key)
         return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
 

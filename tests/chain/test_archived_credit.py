@@ -87,30 +87,11 @@ def test_member_proves_its_open_tasks_once_after_a_migration(create_chain):
     assert_proof_credits_once(chain, chain.keys[1].public_key, results)
 
 
-def test_migration_credits_a_task_without_a_commitment_once_and_only_to_present_members(create_chain):
-    chain, _, results = start_chain(create_chain)
-    chain.append_block(chain.create_attendance(absent=[2]))
-    chain.append_block(steer_chain(chain, RemoveKey(hash_public_key(chain.keys[5].public_key))))
-    assert (list(chain.state.missed_heartbeats), list(chain.state.banned)) == ([2], [5])
-    chain.state = replace(chain.state, removal_epochs={0: chain.state.removal_epochs[0]})  # As in a registry of four.
-    (old_results,), last_epoch = results.values(), chain.state.epoch
-    old_results |= {epoch: TaskResult(0, chain.get_change_hash(epoch, 0)) for epoch in range(1, last_epoch + 1)}
-    merged_results = {key: result for key, result in chain.state.merged_results.items() if key[1] <= TASK_COUNT}
-    chain.state = replace(chain.state, merged_results=merged_results)
-    keys, unproven_count = chain.keys, last_epoch - TASK_COUNT
-    migrate_chain(chain, keys[:5])
-    credits = [get_credit(chain.state, key.public_key) for key in keys]
-    assert credits == [0, unproven_count, 0, unproven_count, unproven_count, 0]
-    assert_proof_credits_once(chain, chain.keys[1].public_key, results)
-
-
-def test_migration_credits_no_unprovable_task_after_an_unnoticed_crash(create_chain, request):
+def test_migration_credits_no_unprovable_task_after_an_unnoticed_crash(create_chain):
     chain, _, _ = start_chain(create_chain)
     chain.state = replace(chain.state, merged_results={})  # No commitment has reached the chain.
     migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.
     credit = get_credit(chain.state, chain.keys[1].public_key)
-    reason = "without a commitment, the chain is the same whether a member has run a task or not"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert credit <= TASK_COUNT
 
 

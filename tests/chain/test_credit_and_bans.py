@@ -100,7 +100,8 @@ def test_many_groups_credit_every_update_once_with_few_receipts_per_block(create
     receipt_counts = []
     while not (state := chain.state).is_finished:
         due = [period for period in state.credit_periods if period.claim_epoch == state.epoch]
-        receipt_counts.append(len(due))
+        if any(period.claim_epoch >= state.epoch for period in state.credit_periods):  # Later blocks await audits.
+            receipt_counts.append(len(due))
         receipts = [create_receipt(chain, period, 0b1111) for period in due]
         view = VIEWS_PER_ROUND * (state.epoch % 7 == 3)
         chain.append_block(*receipts, view=view, is_empty=view > 0 or not state.assignments[0].has_task)

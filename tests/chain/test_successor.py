@@ -20,11 +20,11 @@ from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.late_proofs import iterate_late_proofs
 from loom_mesh.migration.successor import inherit_current_run, replace_config
 
-EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "upgrade"}
+EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished"}
 CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}
 CONVERTED_FIELDS |= {"merged_results", "absentees", "open_tasks"}
 RESET_FIELDS = {
-    "a successor starts with protocol 2": {"has_left_protocol_1"},
+    "it has ended only the old run": {"upgrade"},
     "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon"},
     "its founders are a new registry": {
         "registry",
@@ -83,15 +83,13 @@ def test_banned_key_cannot_found_a_successor(chain):
         migrate_chain(chain)
 
 
-def test_open_credit_omits_a_member_that_every_recent_receipt_omits(create_chain):
+def test_migration_credits_no_task_without_a_proof(create_chain):
     chain = create_chain(4, group_count=1)
     for _ in range(10):
         chain.append_block()
-    first, *others = chain.state.credit_periods
-    chain.state = replace(chain.state, credit_periods=(replace(first, key=b"key", credited=(0, 1, 1, 1)), *others))
-    chain.state = replace(chain.state, merged_results={})  # No task is provable, as under protocol 1.
+    chain.state = replace(chain.state, merged_results={})
     migrate_chain(chain)
-    assert [chain.state.credits[node_id] for node_id in first.members] == [0, 9, 9, 9]
+    assert chain.state.credits == (0, 0, 0, 0)
 
 
 def test_config_replaces_only_the_steered_values_whose_settings_it_changes(create_chain):
@@ -134,7 +132,7 @@ class RunModel:
             self.task_count += 1
             result = TaskResult(0, chain.get_change_hash(assignment.epoch, 0))
             self.results[chain.genesis.run_id][assignment.epoch] = result
-            plain_settings = replace(assignment.settings, final_epoch=controls.final_epoch)
+            plain_settings = replace(assignment.settings, epoch_offset=0)
             share = compute_rate_share(config.model, config.training, assignment.settings, assignment.epoch)
             assert share == compute_rate_share(config.model, config.training, plain_settings, self.task_count)
             assert assignment.first_sequence_index == self.sequence_index

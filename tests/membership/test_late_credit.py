@@ -3,7 +3,6 @@
 import functools
 
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.audit.ledger import add_late_credit
@@ -42,7 +41,7 @@ def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, lat
     weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
     controls = replace(state.controls[-1], is_paused=True)  # No new credit is earned.
     state = replace(state, controls=(controls,), is_finished=is_finished)
-    predecessor = replace(predecessor, state=state, weights_root=weights_root, late_proofs=late_proofs or UNSET)
+    predecessor = replace(predecessor, state=state, weights_root=weights_root, late_proofs=late_proofs)
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
     simulation = start_simulation(node_count=founder_count)
     for _ in old.hosts[founder_count:]:

@@ -1,11 +1,8 @@
 """A node reports that it is caught up only while it has recent evidence, and no false claim keeps it from voting."""
 
-import unittest.mock
-
 import msgspec
 import pytest
 
-from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import SendMessage
 from loom_mesh.testbed.simulator.config import Fault
@@ -60,16 +57,14 @@ def test_member_without_a_vote_log_does_not_confirm_an_outdated_tip():
     assert restored_host.process.core.ledger.state.epoch == outdated_host.process.core.ledger.state.epoch
 
 
-@pytest.mark.parametrize(("version", "expected"), [(1, [UnloggedPollReply, PollReply]), (2, [UnloggedPollReply])])
-def test_member_without_a_vote_log_also_answers_the_previous_release(version, expected):
+def test_member_without_a_vote_log_says_so_in_its_reply():
     simulation = Simulation(create_small_config(node_count=4))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(2))
     core = simulation.hosts[0].process.core
-    core.services.votes.discard_log()
-    with unittest.mock.patch.object(ChainState, "has_protocol_2", version == 2):
-        core.services.poller.handle_poll(core.local.get_peer(1), Poll(5, 0), is_admitted=True)
+    core._votes.discard_log()
+    core._poller.handle_poll(core.local.get_peer(1), Poll(5, 0), is_admitted=True)
     effects = core.outbox.take_effects()
-    assert [type(effect.message) for effect in effects if isinstance(effect, SendMessage)] == expected
+    assert [type(effect.message) for effect in effects if isinstance(effect, SendMessage)] == [UnloggedPollReply]
 
 
 def test_unverified_claim_does_not_stop_a_node_from_answering_polls():
@@ -82,9 +77,9 @@ def test_unverified_claim_does_not_stop_a_node_from_answering_polls():
     core = simulation.hosts[0].process.core
     liar, peer = core.local.get_peer(1), core.local.get_peer(2)
     for nonce in range(3):
-        core.services.poller._send_times[liar.transport_key, nonce] = core.outbox.time()
+        core._poller._send_times[liar.transport_key, nonce] = core.outbox.time()
         core.handle_message(liar, msgspec.msgpack.encode(PollReply(nonce, 10**6, None)))
-    core.services.poller.handle_poll(peer, Poll(5, 0), is_admitted=True)
+    core._poller.handle_poll(peer, Poll(5, 0), is_admitted=True)
     messages = [effect.message for effect in core.outbox.take_effects() if isinstance(effect, SendMessage)]
     assert [message.latest_epoch for message in messages] == [core.ledger.state.epoch]
 

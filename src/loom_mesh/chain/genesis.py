@@ -96,7 +96,10 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
 
 def compute_plan_checksum(config: RunConfig, member_count: int, plan: Plan) -> bytes:
     """It detects an edit of a plan or of its inputs without the planner, whose results differ between releases."""
-    return hash_values("plan", config.model, config.training, config.mesh, member_count, plan)
+    try:
+        return hash_values("plan", config.model, config.training, config.mesh, member_count, plan)
+    except OverflowError as error:
+        raise ValueError("a value of the plan or the settings exceeds 64 bits, so the genesis is damaged") from error
 
 
 class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):

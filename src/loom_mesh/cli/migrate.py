@@ -8,7 +8,6 @@ import platform
 import secrets
 from pathlib import Path
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
@@ -210,7 +209,7 @@ def _load_other_checkpoint(
     Keys, bans and credit remain those of the ledger's latest epoch.
     """
     if adoption := predecessor.adoption:
-        predecessor, withdrawal = replace(predecessor, adoption=UNSET), f"whose weights this node lacks ({error})"
+        predecessor, withdrawal = replace(predecessor, adoption=None), f"whose weights this node lacks ({error})"
         try:
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)
         except ChainError as latest_error:
@@ -235,7 +234,7 @@ def _load_other_checkpoint(
             f"{cause} weights only up to epoch {epoch} ({error}). {advice}. Only if no node has later weights, pass "
             "--discard-later-epochs"
         )
-    predecessor = replace(predecessor, adoption=AdoptWeights(epoch, run.read_weights_root(epoch)), lowest_loss=UNSET)
+    predecessor = replace(predecessor, adoption=AdoptWeights(epoch, run.read_weights_root(epoch)), lowest_loss=None)
     return predecessor, load_first_checkpoint(run, predecessor, learner, arguments)
 
 

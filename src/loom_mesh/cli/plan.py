@@ -47,7 +47,7 @@ def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
     if path.suffix.lower() == ".json":
         genesis = read_json(path, Genesis)
         config = replace_node_count(genesis.config, node_count or len(genesis.members), path)
-        return config, create_plan(config, len(genesis.members), genesis.version)
+        return config, create_plan(config, len(genesis.members))
     elif parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
         scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
         return scenario, create_plan(scenario, scenario.node_count)

@@ -1,9 +1,7 @@
 """Builds the genesis and the first checkpoint of a successor from a stored run and the options of `loom migrate`."""
 
 import argparse
-import contextlib
 import functools
-from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,8 +12,6 @@ from loom_mesh.audit.ledger import add_late_credit, load_verified_state, load_ve
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, Member, Predecessor, create_genesis
 from loom_mesh.chain.planner import check_window_fits
-from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.formatting import create_progress_bar
 from loom_mesh.cli.run_checks import check_distinct_addresses, check_same_tokenizer, pin_usable_data
@@ -43,8 +39,6 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     else:
         last_state = add_late_credit(run, load_verified_state(run, epoch))
         inheritance = inherit_current_run(run.rules.genesis, last_state)
-        epoch_count = count_trained_epochs(last_state, functools.partial(load_verified_state, run))
-        inheritance = inheritance._replace(state=replace(inheritance.state, trained_epoch_count=epoch_count))
         if last_state.is_finished and (proofs := tuple(run.read_late_proofs())):
             inheritance = inheritance._replace(predecessor=replace(inheritance.predecessor, late_proofs=proofs))
     members = inheritance.members
@@ -70,18 +64,6 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
     if arguments.config:  # A migration with the old settings ends a halt, so it is never refused.
         check_window_fits(genesis.plan)
     return genesis
-
-
-def count_trained_epochs(state: ChainState, read_state: Callable[[int], ChainState]) -> int:
-    """Leave out the blocks after the last task, which settle credit, and which protocol 1 counts as trained."""
-    epoch_count = state.trained_epoch_count
-    with contextlib.suppress(ChainError):  # A node that has skipped the ledger lacks older states.
-        for epoch in () if state.has_protocol_2 else range(state.epoch, 0, -1):
-            state = state if state.find_assignment(epoch) else read_state(epoch)
-            if not ((assignment := state.find_assignment(epoch)) and 0 < assignment.controls.final_epoch < epoch):
-                break
-            epoch_count -= 1
-    return epoch_count
 
 
 def find_inherited_loss(run: Archive | ReleasedRun, config: RunConfig, predecessor: Predecessor) -> float | None:

@@ -1,7 +1,5 @@
 """What a successor run inherits from the run that it continues."""
 
-import functools
-from collections import Counter
 from typing import NamedTuple
 
 import msgspec
@@ -9,12 +7,10 @@ from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_tasks
+from loom_mesh.chain.archived_credit import archive_open_tasks
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.credit import locate_attempt
 from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, ExpiredAccount, Identity, Upgrade, hash_public_key
-from loom_mesh.chain.retained_credit import get_key_hash, list_uncredited_epochs
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
@@ -34,7 +30,7 @@ class Inheritance(NamedTuple):
     config: RunConfig
     state: InheritedState
     members: list[Member]  # The default founders.
-    predecessor: Predecessor  # Without its `weights_root` and `state`.
+    predecessor: Predecessor  # Without its `weights_root`.
 
 
 def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritance:
@@ -52,12 +48,12 @@ def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritanc
         ExpiredAccount(hash_public_key(account.identity[0]), account.credit, node_id in ledger.banned)
         for node_id, account in enumerate(ledger.accounts)
     )
-    predecessor = Predecessor(genesis.run_id, ledger.epoch, ledger.block_hash, bytes(DIGEST_BYTES), accounts)
     state = replace(
         create_default_inheritance(config, genesis.admission_key),
         trained_epoch_count=ledger.epoch,
         is_finished=0 < (old.mesh.final_epoch or 0) <= ledger.epoch,
     )
+    predecessor = Predecessor(genesis.run_id, ledger.epoch, ledger.block_hash, bytes(DIGEST_BYTES), accounts, state)
     return Inheritance(config, state, members, predecessor)
 
 
@@ -66,20 +62,6 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
 
     No block of the successor can name an old epoch, so the migration itself performs an upcoming adoption.
     """
-    settled_tasks = _list_settled_tasks(genesis.run_id, state)
-    open_credits = Counter(node_id for node_id, _, _ in settled_tasks)
-    settled = {(get_key_hash(state, node_id), group, epoch) for node_id, group, epoch in settled_tasks}
-    credits = tuple(credit + open_credits[node_id] for node_id, credit in enumerate(state.credits))
-    predecessor = Predecessor(
-        genesis.run_id,
-        state.epoch,
-        state.block_hash,
-        bytes(DIGEST_BYTES),
-        tuple(list_all_accounts(replace(state, credits=credits))),
-        earlier_run_ids=genesis.ancestor_run_ids,
-        replaced_run_ids=genesis.predecessor.replaced_run_ids if genesis.predecessor else msgspec.UNSET,
-        adoption=find_upcoming_adoption(state) or msgspec.UNSET,
-    )
     pending_steering = tuple(
         replace(item, epoch=max(0, item.epoch - state.epoch))
         for item in state.pending_steering
@@ -94,8 +76,19 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
         state.trained_epoch_count,
         state.assignments[0].first_sequence_index,
         state.merged_token_count,
-        state.is_finished,
-        archive_open_tasks(genesis.run_id, state, settled).archived_tasks or msgspec.UNSET,
+        state.is_finished and not state.upgrade,
+        archive_open_tasks(genesis.run_id, state).open_tasks,
+    )
+    predecessor = Predecessor(
+        genesis.run_id,
+        state.epoch,
+        state.block_hash,
+        bytes(DIGEST_BYTES),
+        tuple(list_all_accounts(state)),
+        inherited_state,
+        earlier_run_ids=genesis.ancestor_run_ids,
+        replaced_run_ids=genesis.predecessor.replaced_run_ids if genesis.predecessor else (),
+        adoption=find_upcoming_adoption(state),
     )
     return Inheritance(replace(genesis.config, initial_weights_hash=None), inherited_state, [], predecessor)
 
@@ -153,36 +146,3 @@ def _relocate_steered_data(state: InheritedState, old: DataConfig, new: DataConf
     )
     controls = tuple(replace(item, data=relocate_data(item.data)) for item in state.controls)
     return replace(state, controls=controls, pending_steering=pending_steering)
-
-
-def _list_settled_tasks(run_id: bytes, state: ChainState) -> list[tuple[int, int, int]]:
-    """Return the node id, group and epoch of the open tasks that no proof can credit. The others are archived.
-
-    They are credited without a proof, except to the members that all recent receipts omit. Under protocol 2, only a
-    task that lacks its commitment is unprovable, and an absent member gets nothing for it.
-    """
-    has_credit: dict[int, bool] = {}
-    for period in state.credit_periods:
-        for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
-            if epoch_mask or (period.key and locate_attempt(period, state.epoch)[0] > 0):
-                has_credit[node_id] = has_credit.get(node_id) or epoch_mask > 0
-    assignments = (merged.assignment for merged in state.recent)
-    last_protocol_1_epoch = max((item.epoch for item in assignments if not item.settings.has_protocol_2), default=0)
-    absent = {*state.missed_heartbeats, *state.removal_epochs}
-    archived_state = archive_open_tasks(run_id, replace(state, absentees={}, archived_tasks=()))
-
-    @functools.cache
-    def list_provable_tasks(node_id: int) -> set[tuple[int, int]]:
-        owned = iterate_owned_tasks(archived_state, get_key_hash(state, node_id))
-        return {(tasks.group, epoch) for tasks, epochs in owned for epoch in epochs}
-
-    return [
-        (node_id, period.group, epoch)
-        for period in (() if state.is_finished else state.credit_periods)
-        if not period.key or locate_attempt(period, state.epoch)[0] < 1
-        for node_id in period.members
-        if has_credit.get(node_id, True) and node_id not in state.banned
-        for epoch in list_uncredited_epochs(period, node_id)
-        if epoch <= last_protocol_1_epoch
-        or not (node_id in absent or (period.group, epoch) in list_provable_tasks(node_id))
-    ]

@@ -120,8 +120,8 @@ class Poller:
     def update_local_state(self, local: LocalState) -> None:
         self._local = local
         self._recency.record_state(local.state)
-        if local.state.has_protocol_2:  # Every node starts with the planned value, and one fast peer keeps it low.
-            self._recency.max_unpaced_seconds = max(self._planned_seconds, min(self._estimates.values(), default=0))
+        # Every node starts with the planned value, and one fast peer keeps it low.
+        self._recency.max_unpaced_seconds = max(self._planned_seconds, min(self._estimates.values(), default=0))
         self._recency.update_timing(local.timing)
 
     def handle_finalization(self, local: LocalState) -> None:
@@ -211,10 +211,8 @@ class Poller:
         epoch_milliseconds = int(min(1000 * max(timing.epoch_seconds, timing.task_seconds), 2**30))
         has_lost_log = self._get_log_epoch() is None and state.find_node_id(self._local.key.transport_key) is not None
         fields = poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds
-        if has_lost_log:
-            self._outbox.send_to_peer(peer, UnloggedPollReply(*fields), TrafficAccount.POLLING)
-        if not (has_lost_log and state.has_protocol_2):  # Release 0.2.0 drops that reply, and later ones this second.
-            self._outbox.send_to_peer(peer, PollReply(*fields), TrafficAccount.POLLING)
+        reply_type = UnloggedPollReply if has_lost_log else PollReply
+        self._outbox.send_to_peer(peer, reply_type(*fields), TrafficAccount.POLLING)
 
     def handle_reply(self, peer: Peer, reply: PollReply) -> None:
         key, ledger = peer.transport_key, self._ledger
