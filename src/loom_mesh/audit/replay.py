@@ -105,7 +105,7 @@ def _find_forged_merge(
     needs_earlier_base = any(
         find_sketch_start(first.epoch, *item) < start_epoch for item in enumerate(first.residual_start_epochs)
     )
-    if needs_earlier_base or not base.has_protocol_2:  # A juror that cannot confirm a mismatch would refute it.
+    if needs_earlier_base:  # A juror that cannot confirm a mismatch would refute it.
         return None
     replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
     for epoch in list_merge_replay_epochs(case, first.era):

@@ -59,11 +59,11 @@ def _select_running_nodes(state: ChainState) -> set[int]:
 
 def _order_auditors(case: AuditCase, state: ChainState, is_jury: bool) -> list[int]:
     candidates = select_candidates(state).nodes
-    registry = _select_running_nodes(state) if state.has_protocol_2 and not is_jury else set(state.registry)
+    registry = set(state.registry) if is_jury else _select_running_nodes(state)
     outsiders = sorted(set(candidates) - set(case.members))
     eligible = candidates if registry.isdisjoint(outsiders) else outsiders
     order = list(shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group))
-    if is_jury or not state.has_protocol_2:
+    if is_jury:
         return order
     if assignment := state.find_assignment(case.epoch):  # A node that joined during the era may lack the bases.
         order.sort(key=set[int]().union(*assignment.era.groups).__contains__, reverse=True)
@@ -82,7 +82,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
     replay_epochs = 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS)
     era = (state.find_assignment(case.epoch) or state.recent[-1].assignment).era
-    replay_epochs += state.has_protocol_2 * 2 * era.group_count * len(list_merge_replay_epochs(case, era))
+    replay_epochs += 2 * era.group_count * len(list_merge_replay_epochs(case, era))
     return replace(
         case,
         auditors=auditors,
@@ -91,7 +91,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         valid_count=0,
         mismatches=(),
         accusers=_list_unexpired_accusers(case, state),
-        deadline_epoch=state.epoch + max(replay_epochs, MIN_DEADLINE_EPOCHS * (state.has_protocol_2 and not is_jury)),
+        deadline_epoch=state.epoch + max(replay_epochs, MIN_DEADLINE_EPOCHS * (not is_jury)),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
     )
 
@@ -165,7 +165,7 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
         elif case.draw_count and case.valid_count >= case.threshold:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
-            pending.append(_continue_case(case, state, config) if state.has_protocol_2 else case)
+            pending.append(_continue_case(case, state, config))
         elif case.draw_count < MAX_DRAW_COUNT and len(pending) < MAX_PENDING_CASES:
             pending.append(_draw_auditors(case, state, config, case.is_jury))
         else:
