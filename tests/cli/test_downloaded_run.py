@@ -7,7 +7,6 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.cli.files import write_json
@@ -100,7 +99,7 @@ def test_missing_store_of_a_later_run_does_not_hide_an_earlier_one(run_loom, cre
     assert run_loom("migrate --device numpy ada --members 0.json").exit_status == 0
     first_successor, store_path = read_genesis(directory), directory.store_path
     write_json(DataDirectory(directory.path, first_successor.run_id).genesis_path, first_successor)
-    predecessor = replace(first_successor.predecessor, run_id=first_successor.run_id, earlier_run_ids=UNSET)
+    predecessor = replace(first_successor.predecessor, run_id=first_successor.run_id, earlier_run_ids=())
     write_json(directory.genesis_path, replace(first_successor, seed=b"second", predecessor=predecessor))
     store_path.rename(directory.store_path)
     result = run_loom(f"credits ada --run-id {chain.run_id}")

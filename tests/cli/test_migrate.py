@@ -7,7 +7,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.api.client import MeshClient
@@ -289,7 +288,7 @@ def test_node_that_missed_two_migrations_of_release_0_2_0_is_told_which_genesis_
     offline = DataDirectory(shutil.copytree(chain.directory.path, Path("offline")))
     first = continue_chain(chain).append_epochs(1).genesis
     second = continue_chain(chain).genesis
-    second = replace(second, predecessor=replace(second.predecessor, earlier_run_ids=UNSET))  # As in 0.2.0.
+    second = replace(second, predecessor=replace(second.predecessor, earlier_run_ids=()))  # As in 0.2.0.
     write_json(Path("second.json"), second)
     result, name = run_loom("migrate offline --genesis second.json"), f"genesis-{first.run_id[:8].hex()}.json"
     assert result.exit_status == 2 and name in result.stderr and "is no successor" not in result.stderr

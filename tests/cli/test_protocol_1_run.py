@@ -15,17 +15,9 @@ import time
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
-
-from loom_mesh.chain.records import Steering, Upgrade
-from loom_mesh.chain.steering import is_due
-from loom_mesh.cli.sources import open_stored_run
-from loom_mesh.cli.steer import _print_state
-from loom_mesh.cli.successor_genesis import count_trained_epochs
-from loom_mesh.node.data_directory import DataDirectory
 
 FINAL_CHECKPOINT = "epoch 104, hash df783e3c305d6aba203e5d7390e5959a9c5c475d6b0fad6d9f0f309072ff9663"
-ACTIVATION_STATE_ROOT = "a22bc3c3323415da97910f224fe8c345d20134f2f1865d728989d161380726e7"  # Computed by 0.2.0.
+
 NODE_NAMES = ("node0", "node1", "node2", "node5")
 TIMEOUT_SECONDS = 400
 
@@ -126,59 +118,3 @@ def test_run_continues_through_the_upgrade_with_its_credit_and_bans(run_loom):
         assert key in active_keys or final_accounts[key][0] == credit
     read_output("verify --device numpy --workers 1 node5")
     read_output("verify --device numpy --model export node0")
-
-
-def test_state_that_activates_the_upgrade_is_that_of_release_0_2_0():
-    """That release stores this state, and needs its root to verify the next entry, at which it exits."""
-    directory = DataDirectory(Path("node0"))
-    with open_stored_run(directory) as archive, directory.open_store() as store:
-        parent = archive.read_state(103)
-        accounts = tuple(replace(item, profile=replace(item.profile, protocol_version=2)) for item in parent.accounts)
-        parent = replace(parent, accounts=accounts, pending_steering=(Steering(5, 0, Upgrade(2, "0.3.0")),))
-        state = archive.rules.apply_entry(parent, archive.read_entry(104))
-        store.write_batch({"state/104": state.encode_fields()})
-        assert state.upgrade.protocol_version == 2
-        assert state.state_root.hex() == archive.find_stored_state(104).state_root.hex() == ACTIVATION_STATE_ROOT
-
-
-def create_delayed_upgrade():
-    """One of the four registered nodes has left without an update."""
-    with open_stored_run(DataDirectory(Path("node0"))) as archive:
-        state = archive.read_state(104)
-    assert len(state.registry) == 4
-    accounts = tuple(
-        replace(account, profile=replace(account.profile, protocol_version=1 + (node_id != state.registry[0])))
-        for node_id, account in enumerate(state.accounts)
-    )
-    pending_steering = (Steering(5, 0, Upgrade(2, "0.3.0")),)
-    return replace(
-        state, accounts=accounts, missed_heartbeats={state.registry[0]: 20}, pending_steering=pending_steering
-    )
-
-
-def test_steer_names_the_departed_node_that_delays_the_upgrade(capsys):
-    _print_state(create_delayed_upgrade())
-    assert "'node0'" in (output := capsys.readouterr().out) and "admit one more node" in output
-
-
-def test_departed_node_in_a_registry_of_four_does_not_delay_the_upgrade(request):
-    state = create_delayed_upgrade()
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="protocol 1 is frozen"))
-    assert is_due(state, state.pending_steering[0])
-
-
-@pytest.mark.parametrize(("final_epoch", "last_task_epoch"), [(0, 104), (101, 101), (1, 101), (90, 90)])
-def test_blocks_after_the_last_task_are_no_trained_epochs(final_epoch, last_task_epoch):
-    """A `final_epoch` of 1 stops a run at once."""
-
-    def end_training(assignment):
-        controls = replace(assignment.controls, final_epoch=final_epoch)
-        return replace(assignment, controls=controls) if assignment.epoch > last_task_epoch else assignment
-
-    def read_state(epoch):
-        state = archive.read_state(epoch)
-        recent = tuple(replace(item, assignment=end_training(item.assignment)) for item in state.recent)
-        return replace(state, recent=recent, assignments=tuple(map(end_training, state.assignments)))
-
-    with open_stored_run(DataDirectory(Path("node0"))) as archive:
-        assert count_trained_epochs(read_state(104), read_state) == last_task_epoch

@@ -117,7 +117,14 @@ def create_successor(monkeypatch):
     original = start_mesh(0)
     learner = HashLearner(original.config.checkpoint_bytes)
     checkpoint = learner.create_initial_checkpoint()
-    predecessor = Predecessor(bytes(32), 9, bytes(32), original.rules.hash_checkpoint(learner, checkpoint), ())
+    predecessor = Predecessor(
+        bytes(32),
+        9,
+        bytes(32),
+        original.rules.hash_checkpoint(learner, checkpoint),
+        (),
+        original.genesis.inherited_state,
+    )
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
     return start_mesh(0), learner, predecessor
 

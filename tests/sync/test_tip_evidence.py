@@ -61,8 +61,8 @@ def test_member_without_a_vote_log_says_so_in_its_reply():
     simulation = Simulation(create_small_config(node_count=4))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(2))
     core = simulation.hosts[0].process.core
-    core._votes.discard_log()
-    core._poller.handle_poll(core.local.get_peer(1), Poll(5, 0), is_admitted=True)
+    core.services.votes.discard_log()
+    core.services.poller.handle_poll(core.local.get_peer(1), Poll(5, 0), is_admitted=True)
     effects = core.outbox.take_effects()
     assert [type(effect.message) for effect in effects if isinstance(effect, SendMessage)] == [UnloggedPollReply]
 
@@ -77,9 +77,9 @@ def test_unverified_claim_does_not_stop_a_node_from_answering_polls():
     core = simulation.hosts[0].process.core
     liar, peer = core.local.get_peer(1), core.local.get_peer(2)
     for nonce in range(3):
-        core._poller._send_times[liar.transport_key, nonce] = core.outbox.time()
+        core.services.poller._send_times[liar.transport_key, nonce] = core.outbox.time()
         core.handle_message(liar, msgspec.msgpack.encode(PollReply(nonce, 10**6, None)))
-    core._poller.handle_poll(peer, Poll(5, 0), is_admitted=True)
+    core.services.poller.handle_poll(peer, Poll(5, 0), is_admitted=True)
     messages = [effect.message for effect in core.outbox.take_effects() if isinstance(effect, SendMessage)]
     assert [message.latest_epoch for message in messages] == [core.ledger.state.epoch]
 
