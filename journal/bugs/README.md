@@ -50,6 +50,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 ## Traffic cap
 
+- [Three rules sent many nodes to one peer](hot-spots.md)
 - [What still exceeds the traffic cap](cap-campaign.md)
 - [The serving quota was smaller than the chain's growth](dependent-peer-quota.md)
 - [Dropped bytes closed a node's accounts](dropped-bytes-close-accounts.md)
