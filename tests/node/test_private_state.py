@@ -133,3 +133,10 @@ def test_unavailable_data_is_reported_and_retried_after_its_delay(finished_core,
 def test_suspension_does_not_count_as_work(finished_core):
     member = Member(finished_core, task_seconds=3600).follow_epochs([0])
     assert 0 < member.trainer.task_seconds < EPOCH_SECONDS
+
+
+def test_reported_task_duration_follows_the_first_fast_task(finished_core):
+    member = Member(finished_core, task_seconds=50).follow_epochs(range(5))
+    assert member.trainer.recent_task_seconds == 50
+    member.task_seconds = 1
+    assert member.follow_epochs([5, 6]).trainer.recent_task_seconds == 1

@@ -277,3 +277,18 @@ def test_newcomer_in_a_paused_mesh_is_not_told_that_it_lost_a_vote_log():
     simulation.advance_time(60)
     assert core.get_status().phase == "registering"
     assert "5 nodes must be online" in core.get_status().stall_reason
+
+
+def test_node_without_a_recent_task_is_not_called_too_slow(monkeypatch):
+    simulation = create_simulation()
+    assert simulation.run_to_epoch(3)
+    core = simulation.hosts[0].process.core
+    assert "too slow" in describe_activity(replace(core.get_status(), epoch_seconds=1e-6))
+    with monkeypatch.context() as patch:
+        patch.setattr(core.services.trainer, "_select_step", lambda: None)
+        assert simulation.run_to_epoch(10)
+        activity = describe_activity(replace(status := core.get_status(), epoch_seconds=1e-6))
+        assert "too slow" not in activity and f"no task for {status.idle_epoch_count} epochs" in activity
+        assert status.task_seconds == 0
+    assert simulation.run_until(lambda: core.get_status().task_seconds)
+    assert "no task" not in describe_activity(core.get_status())

@@ -12,6 +12,7 @@ Alarm = Literal["divergence", "no_merges"]
 DATA_ADVICE = "the node retries, and --training-data can name another copy"
 STALL_EPOCH_COUNT = 3
 SLOW_TASK_RATIO = 1.2
+MAX_IDLE_EPOCH_COUNT = 3  # After more epochs without a task, its measured duration is stale.
 ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.
 
 
@@ -62,7 +63,8 @@ class NodeStatus(Struct, frozen=True):
     network: NetworkStatus = NetworkStatus()
     has_task: bool = True  # False while the operator has paused the run, and after its final epoch.
     data_error: str | None = None  # Why training data cannot be read at present.
-    task_seconds: float = 0.0  # On this machine.
+    task_seconds: float = 0.0  # On this machine; 0 without a recent measurement.
+    idle_epoch_count: int = 0  # Epochs finalized since this node last ran a task.
     epoch_seconds: float = 0.0
     lacks_history: bool = False  # It has yet to fetch old epochs that it should hold.
     leave_wait_reason: str | None = None  # Why a node that was told to stop is still running.
@@ -102,6 +104,11 @@ def describe_activity(status: NodeStatus) -> str:
         return "only voting, because the run is paused or settles its last credit"
     if status.group is None:
         return "waiting for a group; it votes meanwhile, but earns no credit"
+    if status.idle_epoch_count > MAX_IDLE_EPOCH_COUNT:
+        return (
+            f"waiting to train in group {status.group}; it has run no task for {status.idle_epoch_count} epochs, "
+            "and votes meanwhile"
+        )
     if status.task_seconds > SLOW_TASK_RATIO * status.epoch_seconds:
         return (
             f"too slow to earn most of the credit of group {status.group}: a task takes {status.task_seconds:.1f} s "

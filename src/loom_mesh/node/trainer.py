@@ -14,6 +14,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from loom_mesh.api.status import MAX_IDLE_EPOCH_COUNT
 from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.state import Assignment
@@ -90,12 +91,18 @@ class Trainer:
         self._current: _Computation | None = None
         self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._task_size = 0  # Of the latest task.
+        self._running_epoch = local.state.epoch  # The latest finalized epoch at which a task was running.
+        self.recent_task_seconds = 0.0  # For the status: at most the latest duration, and 0 once that is stale.
         self._is_prefetching = self._is_retry_pending = self._is_stopped = False
         self.data_error: str | None = None  # Why the latest task could not read its batch.
 
     @property
     def task_seconds(self) -> float:
         return statistics.median_low(self._durations or [0.0])
+
+    @property
+    def idle_epoch_count(self) -> int:
+        return self._finalized_epoch - self._running_epoch
 
     @property
     def is_replaying(self) -> bool:
@@ -125,9 +132,11 @@ class Trainer:
         if self.data_error and not self._list_open_assignments():  # No task waits for data, so none would clear it.
             self.data_error = None
         if current := self._current:
-            current.tentative_task_id = None
+            current.tentative_task_id, self._running_epoch = None, epoch
             if self.is_replaying and self._has_reset_after(current.step.epoch):
                 current.cancellation.set()
+        elif self.idle_epoch_count > MAX_IDLE_EPOCH_COUNT:
+            self.recent_task_seconds = 0.0
         if not self._is_prefetching:
             self._is_prefetching = True
             settings = tip.state.assignments[0].settings
@@ -165,6 +174,7 @@ class Trainer:
                 self._durations.clear()
             self._task_size = task_size
         computation = self._current = _Computation(step, task_id, is_late, self._outbox.time())
+        self._running_epoch = self._finalized_epoch
 
         def run_job() -> Update | Exception:
             try:
@@ -216,6 +226,7 @@ class Trainer:
         if isinstance(result, Update):
             computation.update, self.data_error = result, None
             self._durations.append(self._measure_running_seconds(computation))
+            self.recent_task_seconds = min(self.task_seconds, self._durations[-1])
             self._outbox.emit(TaskMeasured(self.task_seconds))
         else:
             self._current = None
