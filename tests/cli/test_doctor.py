@@ -60,3 +60,9 @@ def test_disk_check_measures_the_disk_of_a_linked_store(run_loom, create_stored_
     assert run_check("disk", chain).level == "ok"
     monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=2**50 * (path.resolve() != target)))
     assert run_check("disk", chain).level != "ok"
+
+
+def test_version_check_names_the_protocol_version_of_the_chain(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(2)
+    (line,) = [line for line in run_loom("steer show", chain.directory.path).stdout.splitlines() if "Protocol" in line]
+    assert f"protocol version {line.split()[-1]} of run" in run_check("version", chain).text

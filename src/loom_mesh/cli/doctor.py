@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from loom_mesh import __version__
+from loom_mesh import PROTOCOL_VERSION, __version__
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
@@ -38,6 +38,7 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
 from loom_mesh.exact.machine_limits import measure_available_memory_bytes
 from loom_mesh.filesystem.directories import measure_free_disk_bytes
+from loom_mesh.filesystem.permissions import check_access
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Contact, NetworkStatus
@@ -48,6 +49,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.known_mesh import read_known_mesh
+from loom_mesh.storage.disk import check_store_access
 
 SPEED_TEST_SECONDS = 3.0
 MAX_POLLED_PEER_COUNT = 32  # Above the count in known-mesh.json, all of which may have left.
@@ -91,6 +93,7 @@ class Doctor:
     def iterate_checks(self) -> Iterator[tuple[str, Callable[[], Finding]]]:
         yield "self-test", self._check_self_test
         yield "key", self._check_key
+        yield "access", self._check_access
         yield "version", self._check_version
         if (files := self._files) is None:
             return
@@ -134,6 +137,15 @@ class Doctor:
             "warn", f"{path} is intact, but outside your user profile, so other users may be able to read it"
         )
 
+    def _check_access(self) -> Finding:
+        directory = self._directory
+        if not directory.path.is_dir():
+            return Finding("skip", f"{directory.path} is not a directory")
+        check_access([directory.path, directory.lock_path, directory.runtime_info_path, directory.event_log_path])
+        check_access([directory.mirror_cache_path, *directory.mirror_cache_path.glob("*")])
+        check_store_access(directory.store_path)
+        return Finding("ok", f"this user may write to {directory.path} and its store")
+
     def _check_version(self) -> Finding:
         version = f"loom {__version__} on Python {platform.python_version()}"
         self._files = read_run_files(self._arguments, self._directory)
@@ -144,7 +156,7 @@ class Doctor:
                 "skip", f"{version}; pass --invitation, --ticket or --genesis to check this machine against a run"
             )
         genesis = self._files.genesis
-        return Finding("ok", f"{version} supports protocol version {genesis.version} of run {genesis.config.name!r}")
+        return Finding("ok", f"{version} supports protocol version {PROTOCOL_VERSION} of run {genesis.config.name!r}")
 
     def _check_admission(self, files: RunFiles, key: NodeKey) -> Finding:
         check_admission(files, key)

@@ -167,7 +167,7 @@ class StatusReporter:
         if self._ledger.state.epoch > local.state.epoch:
             idle_seconds = min(idle_seconds, self._weights.measure_idle_seconds())
         if self._storage_error:
-            return f"a write to the data directory failed, so check its disk and free space: {self._storage_error}"
+            return f"a write to the data directory failed: {self._storage_error}"
         if self.is_awaiting_history and phase != "finished":
             return (
                 "this node has lost its store, and votes again once it has fetched its old epochs, which too few nodes "

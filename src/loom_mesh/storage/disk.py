@@ -7,6 +7,7 @@ a large write holds the database lock only for its index rows. Every read verifi
 import contextlib
 import itertools
 import logging
+import os
 import re
 import secrets
 import shutil
@@ -18,6 +19,7 @@ from threading import Lock
 from typing import Any, Self
 
 from loom_mesh.filesystem.directories import create_directory, measure_free_disk_bytes, sync_directory
+from loom_mesh.filesystem.permissions import check_access
 from loom_mesh.storage.files import open_atomic_file, sync_file, write_atomic_file
 from loom_mesh.storage.interface import RESERVED_RECORD_BYTES, RESERVED_RECORD_KEY, VOTE_LOG_KEY, StorageError
 from loom_mesh.storage.record_mirror import allocate_mirror, read_mirror, write_mirror
@@ -51,6 +53,14 @@ class UnsupportedFormatError(ValueError):
 
 class CorruptStoreError(ValueError):
     """The database is damaged beyond single values."""
+
+
+def check_store_access(directory: Path) -> None:
+    """Raise PermissionError unless this process may write the store. SQLite would silently open it read-only."""
+    database_names = [DATABASE_NAME + suffix for suffix in ("", "-wal", "-shm")]
+    names = ["files", *database_names, VOTE_LOG_KEY, RESERVED_RECORD_KEY]
+    check_access([directory, *(directory / name for name in names)])
+    check_access((path for path in directory.glob("files/*") if _OWN_FILE_NAME.fullmatch(path.name)), os.R_OK)
 
 
 class DiskStore:
@@ -246,9 +256,18 @@ class DiskStore:
         except (OSError, sqlite3.Error) as error:
             self.is_corrupt |= _is_corruption(error) or getattr(error, "sqlite_errorcode", 0) in _LOST_DATA_CODES
             message = f"cannot {action} the store in {self.directory}: {error}"
-            with contextlib.suppress(OSError):  # SQLite reports some writes to a full disk as a plain I/O error.
-                message += f" ({measure_free_disk_bytes(self.directory) >> 20} MiB free)"
-            raise StorageError(message) from error
+            raise StorageError(message + self._explain_failure(error)) from error
+
+    def _explain_failure(self, error: Exception) -> str:
+        """SQLite reports some writes to a full disk as a plain I/O error, and names no file that it may not open."""
+        if isinstance(error, PermissionError) and error.errno is None:  # It is from `check_store_access`.
+            return ""
+        try:
+            if not self._read_only:
+                check_store_access(self.directory)
+            return f" ({measure_free_disk_bytes(self.directory) >> 20} MiB free)"
+        except OSError as cause:
+            return f"; {cause}"
 
     def _open_read_only(self) -> None:
         versions = self._read_file_versions()
@@ -272,6 +291,7 @@ class DiskStore:
 
     def _open_connections(self, read_only: bool, lockless_options: str = "") -> None:
         if not read_only:
+            check_store_access(self.directory)
             create_directory(self._files_directory)
             self._verify_header()
         with contextlib.ExitStack() as cleanup:
