@@ -7,10 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from loom_mesh.cli.formatting import escape_text, print_fields
+from loom_mesh.cli.formatting import escape_text, format_paths, print_fields
 from loom_mesh.cli.options import parse_path
-
-MAX_LISTED_FILE_COUNT = 5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,6 +28,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=float,
         metavar="SHARE",
         help="share of the documents to store as prefix, suffix, middle; 0.5 suits code (default: none)",
+    )
+    prepare.add_argument(
+        "--keep-all-splits",
+        action="store_true",
+        help="also train on a data set's test and validation splits and README",
     )
     summary = "store a Hugging Face Llama model beside prepared data, and print the settings of a run that continues it"
     importer = commands.add_parser("import-model", help=summary, description=summary)
@@ -53,23 +56,26 @@ def _import_model(arguments: argparse.Namespace) -> None:
 
 
 def _describe_held_out(token_count: int, paths: list[Path]) -> str:
-    names = ", ".join(map(str, paths[:MAX_LISTED_FILE_COUNT]))
-    if len(paths) > MAX_LISTED_FILE_COUNT:
-        names += f" and {len(paths) - MAX_LISTED_FILE_COUNT:,} more"
-    return f"{token_count:,} tokens" + (f", including all of {names}" if paths else "")
+    return f"{token_count:,} tokens" + (f", including all of {format_paths(paths)}" if paths else "")
 
 
 def _prepare_data(arguments: argparse.Namespace) -> None:
     from loom_mesh.learning.data.prepare import prepare_shards
     from loom_mesh.learning.data.sampling import count_validation_tokens
 
-    options = {
-        name: getattr(arguments, name) for name in ("tokenizer", "separator_token", "text_field", "fill_in_middle_rate")
-    }
+    names = ("tokenizer", "separator_token", "text_field", "fill_in_middle_rate", "keep_all_splits")
+    options = {name: getattr(arguments, name) for name in names}
     if arguments.suffixes:
         options["file_suffixes"] = [f".{suffix.lstrip('*.')}" for suffix in arguments.suffixes]
     summary = prepare_shards(arguments.inputs, arguments.output_directory, show_progress=True, **options)
-    for message in summary.skipped_file_errors + summary.skipped_record_errors + summary.alteration_messages:
+    messages = summary.skipped_file_errors + summary.skipped_record_errors + summary.alteration_messages
+    if paths := summary.included_evaluation_paths:
+        messages.append(f"the training data includes test or validation splits: {format_paths(paths)}")
+    excluded_files = (
+        f"{format_paths(summary.excluded_paths)} (test and validation splits, and the data set's description; "
+        "--keep-all-splits reads them)"
+    )
+    for message in messages:
         print(f"loom data: warning: {escape_text(message)}", file=sys.stderr)
     omitted_files = ", ".join(f"{count:,} {kind}" for kind, count in summary.omitted_file_counts.most_common())
     print_fields(
@@ -79,6 +85,7 @@ def _prepare_data(arguments: argparse.Namespace) -> None:
             ("Skipped files", f"{len(summary.skipped_file_errors):,}"),
             ("Skipped records", f"{len(summary.skipped_record_errors):,}"),
             ("Not read", omitted_files or "0"),
+            *[("Excluded", excluded_files)] * bool(summary.excluded_paths),
             ("Tokens", f"{summary.token_count:,}"),
             (
                 "Held out",

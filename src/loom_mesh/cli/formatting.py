@@ -1,7 +1,9 @@
 """Text for the terminal."""
 
 import re
-from collections.abc import Iterable
+import sys
+from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from loom_mesh.learning.data.urls import redact_url
@@ -9,6 +11,7 @@ from loom_mesh.learning.data.urls import redact_url
 if TYPE_CHECKING:
     from tqdm import tqdm
 
+MAX_LISTED_PATH_COUNT = 5
 # C0 and C1 codes, line separators, and overrides of the text direction.
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 
@@ -25,7 +28,12 @@ def format_duration(seconds: float) -> str:
     for unit_seconds, unit in ((86_400, "days"), (3600, "h"), (60, "min")):
         if seconds >= 2 * unit_seconds:
             return f"{seconds / unit_seconds:.1f} {unit}"
-    return f"{seconds:.1f} s"
+    return f"{1000 * seconds:.2g} ms" if 0 < seconds < 0.05 else f"{seconds:.1f} s"
+
+
+def format_paths(paths: Sequence[Path]) -> str:
+    names, other_count = ", ".join(map(str, paths[:MAX_LISTED_PATH_COUNT])), len(paths) - MAX_LISTED_PATH_COUNT
+    return f"{names} and {other_count:,} more" if other_count > 0 else names
 
 
 def describe_error(error: Exception) -> str:
@@ -51,6 +59,10 @@ def print_fields(fields: Iterable[tuple[str, object]]) -> None:
     width = max(len(label) for label, _ in rows)
     for label, value in rows:
         print(escape_text(f"{label:<{width}}  {value}").rstrip(), flush=True)
+
+
+def print_warning(message: str) -> None:
+    print(f"loom: warning: {escape_text(message)}", file=sys.stderr)
 
 
 def create_progress_bar(description: str, epochs: range) -> "tqdm[int]":

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Member
+from loom_mesh.cli.formatting import format_paths, print_warning
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import (
     DataLocations,
@@ -13,6 +14,8 @@ from loom_mesh.learning.data.dataset import (
     pin_data_config,
 )
 from loom_mesh.learning.data.directory import check_encodings
+from loom_mesh.learning.data.source_files import find_files
+from loom_mesh.learning.data.splits import find_non_training_files, get_split_path
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.udp import format_address
 
@@ -30,7 +33,13 @@ def pin_usable_data(data: DataConfig, model: ModelConfig) -> DataConfig:
     pinned_data = pin_data_config(data, show_progress=True)
     check_data_fits_model(data, model.vocabulary_size, model.sequence_length)  # Pinning has removed the credentials.
     if data.source == "directory":
-        check_encodings(Path(pinned_data.location), data.file_suffixes)
+        check_encodings(directory := Path(pinned_data.location), data.file_suffixes)
+        split_paths = {path: get_split_path(path, directory) for path in find_files(directory, data.file_suffixes)}
+        if paths := find_non_training_files(split_paths).evaluation_paths:
+            print_warning(
+                f"data.source='directory' trains on test or validation splits: {format_paths(paths)}; "
+                "`loom data prepare` excludes them"
+            )
     return pinned_data
 
 

@@ -9,7 +9,7 @@ import json
 import re
 import sys
 import zlib
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Generator, Iterator
 from pathlib import Path
 from typing import IO, Any, TypeAlias
 
@@ -53,7 +53,7 @@ class SingleValueError(NoCorpusError):
     """A JSON file holds no sequence of objects. Source trees are full of files like package-lock.json."""
 
 
-def read_documents(path: Path, text_field: str | None) -> Iterator[tuple[ChunkReader, int]]:
+def read_documents(path: Path, text_field: str | None) -> Generator[tuple[ChunkReader, int], None, None]:
     """Yield each record of a JSON or Parquet file, or any other file as one document, with the bytes consumed so far.
 
     The text has no byte order mark, and LF for line endings. Bytes of a record that are not UTF-8 become surrogates.

@@ -30,6 +30,7 @@ from loom_mesh.learning.data.sampling import count_validation_tokens
 from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest
 from loom_mesh.learning.data.shard_writer import ShardWriter
 from loom_mesh.learning.data.source_files import find_files, has_suffix
+from loom_mesh.learning.data.splits import find_non_training_files, get_split_path
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
 
 BATCH_BYTES = 2**22
@@ -59,6 +60,8 @@ class PreparationSummary:
     skipped_file_errors: list[str] = field(default_factory=list)
     skipped_record_errors: list[str] = field(default_factory=list)
     omitted_file_counts: collections.Counter[str] = field(default_factory=collections.Counter)  # By suffix or kind.
+    excluded_paths: list[Path] = field(default_factory=list)  # Evaluation splits and data set cards.
+    included_evaluation_paths: list[Path] = field(default_factory=list)
     file_token_counts: collections.Counter[Path] = field(default_factory=collections.Counter)  # In stream order.
 
     def list_held_out_files(self) -> list[Path]:
@@ -83,6 +86,7 @@ def prepare_shards(
     text_field: str | None = None,
     fill_in_middle_rate: float | None = None,
     file_suffixes: Sequence[str] = (*SOURCE_FILE_SUFFIXES, *JSON_SUFFIXES, PARQUET_SUFFIX),
+    keep_all_splits: bool = False,
     shard_bytes: int = MAX_SHARD_TOKEN_BYTES,
     show_progress: bool = False,
 ) -> PreparationSummary:
@@ -90,6 +94,7 @@ def prepare_shards(
 
     `tokenizer` is a tokenizer.json, its directory, or a Hugging Face Hub name; None selects one token per byte.
     Any `fill_in_middle_rate`, 0 included, gives the tokenizer the three tokens that mark the parts of a document.
+    Evaluation splits and data set cards are excluded, unless `keep_all_splits` is set or no other input remains.
     The output depends only on the inputs' relative paths and content.
     """
     if not 0 < shard_bytes <= MAX_SHARD_TOKEN_BYTES or shard_bytes % 4:
@@ -99,7 +104,7 @@ def prepare_shards(
     if not 0 <= (fill_in_middle_rate or 0) <= 1:
         raise DataError(f"{fill_in_middle_rate=} must be between 0 and 1")
     summary = PreparationSummary()
-    paths = _list_input_files(input_paths, file_suffixes, summary)
+    paths = _list_input_files(input_paths, file_suffixes, text_field, keep_all_splits, summary)
     encoder: Tokenizer = ByteTokenizer()
     if tokenizer is not None:
         encoder = HuggingFaceTokenizer(tokenizer, separator_token, fill_in_middle_rate is not None)
@@ -119,6 +124,7 @@ def prepare_shards(
         if not shards:
             causes = [
                 f"the {len(paths)} input files contain no text",
+                *(f"{path} is read only with --keep-all-splits" for path in summary.excluded_paths[:3]),
                 *(summary.skipped_file_errors + summary.skipped_record_errors)[:3],
             ]
             raise DataError("; ".join(causes))
@@ -141,10 +147,14 @@ def prepare_shards(
 
 
 def _list_input_files(
-    input_paths: Sequence[Path], file_suffixes: Sequence[str], summary: PreparationSummary
+    input_paths: Sequence[Path],
+    file_suffixes: Sequence[str],
+    text_field: str | None,
+    keep_all_splits: bool,
+    summary: PreparationSummary,
 ) -> list[Path]:
     """Order files by the hash of their relative path, so that the validation split is a random sample of files."""
-    sort_keys = {}
+    sort_keys, split_paths = {}, {}
     for input_path in input_paths:
         root_directory = input_path if input_path.is_dir() else input_path.parent
         paths = (
@@ -157,7 +167,13 @@ def _list_input_files(
                 raise DataError(f"input file {path} has none of the suffixes {' '.join(file_suffixes)}")
             relative_path = path.relative_to(root_directory).as_posix()
             sort_keys[path] = hashlib.sha256(relative_path.encode(errors="surrogateescape")).digest()
-    return sorted(sort_keys, key=sort_keys.__getitem__)
+            split_paths[path] = get_split_path(path, input_path)
+    evaluation_paths, card_paths = find_non_training_files(split_paths, text_field)
+    if keep_all_splits or len(evaluation_paths) + len(card_paths) == len(sort_keys):
+        summary.included_evaluation_paths, evaluation_paths = evaluation_paths, []
+    summary.excluded_paths = [] if keep_all_splits else evaluation_paths + card_paths
+    excluded_paths = set(summary.excluded_paths)
+    return sorted((path for path in sort_keys if path not in excluded_paths), key=sort_keys.__getitem__)
 
 
 def _read_files(
