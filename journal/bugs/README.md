@@ -274,6 +274,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 ## Training data and mirrors
 
+- [`loom data prepare` trained on test splits, and plans ignored the corpus size](evaluation-split-trained.md)
 - [Preparation altered text without a report](altered-training-text.md)
 - [A pass skipped and repeated training data](data-position.md)
 - [A whole input file was held out without a notice](held-out-files.md)
@@ -301,6 +302,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 ## Status, monitor and dashboard
 
+- [The status said "too slow" 50 epochs after a load had ended](stale-task-duration.md)
 - [An adoption cleared a true divergence alarm](adoption-clears-alarm.md)
 - [The divergence alarm named one cause of two](alarm-after-data-change.md)
 - [`loom watch` and the metrics were silent on a banned node](banned-node-looks-healthy.md)
@@ -357,6 +359,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom plan` understated times and disk space, and accepted plans that exceed the cap](understated-plans.md)
 - [Errors printed passwords and terminal escapes](unsanitized-errors.md)
 - [Outputs were not synced, and a killed command blocked its repetition](unsynced-outputs.md)
+- [`loom doctor` passed an unwritable store, and named a wrong protocol version](unwritable-store-passes-doctor.md)
+- [`loom plan` printed an impossible task, memory need and join time](impossible-forecasts.md)
 - [A data directory accepted UTF-16 files](utf-16-directory.md)
 
 ## Test bed

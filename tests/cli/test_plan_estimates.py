@@ -1,3 +1,5 @@
+import math
+import re
 import shutil
 from pathlib import Path
 
@@ -7,6 +9,9 @@ from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.forecast import estimate_run
+from loom_mesh.cli.resources import estimate_memory_needs
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.training_config import TrainingConfig
 
 
 # The simulated medians of journal/exchange-planning.md.
@@ -44,3 +49,37 @@ def test_migrate_refuses_a_config_that_overfills_the_window(run_loom, create_sto
     result = run_loom("migrate --device numpy ada --members 0.json --config large.toml")
     assert result.exit_status == 2 and "the busiest of 1000 nodes" in result.stderr
     assert Path("ada/genesis.json").read_bytes() == chain.directory.genesis_path.read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("sequence_count", "task_seconds", "expected"),
+    [
+        (1, 0.0066, "128 tokens: 26 ms at 5,000 tokens/s\n"),
+        (8, 0.25, "1,280 tokens: 0.3 s at 5,000 tokens/s; 1,024 until"),
+        (8, 100, "8,192 tokens: 1.6 s at 5,000 tokens/s; 1,024 until"),
+        (80, 0.01, "1,280 tokens: 0.3 s at 5,000 tokens/s; 10,240 until"),
+    ],
+)
+def test_task_has_whole_sequences_within_the_limits_of_the_chain(run_loom, sequence_count, task_seconds, expected):
+    Path("run.toml").write_text(f"training.sequence_count = {sequence_count}\nmesh.task_seconds = {task_seconds}\n")
+    assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
+    assert expected in run_loom("plan run.toml --node-count 1").stdout
+    assert expected in run_loom("init run.toml ada/member.json").stdout
+
+
+def test_memory_estimate_covers_the_measured_peak_at_the_largest_preset():
+    config = RunConfig(model=MODEL_PRESETS["1.3b"], training=TrainingConfig(sequence_count=5))
+    assert 26.5e9 <= estimate_memory_needs(config).gpu_node_host_bytes < 28e9
+
+
+def test_join_time_is_bounded_by_the_downlink(run_loom):
+    config = RunConfig(model=MODEL_PRESETS["1.3b"], training=TrainingConfig(sequence_count=5))
+    plan = create_plan(config, 512)
+    weight_bytes = 2 * config.model.parameter_count
+    assert weight_bytes / plan.uplink_bytes_per_second < estimate_run(config, plan).join_seconds < math.inf
+    seconds = [estimate_run(config, plan, 5000, rate).join_seconds for rate in (1e3, 1e7, 1e9, 1e10)]
+    assert math.inf == seconds[0] > seconds[1] > weight_bytes / 1e7 and seconds[1] > seconds[2] == seconds[3]
+    assert re.search("time to join .* downlink of 400.0 kbit/s", run_loom("plan run.toml --node-count 4").stdout)
+    assert re.search(
+        "join +never.* downlink of 8 bit/s", run_loom("plan run.toml --node-count 4 --downlink 8bit").stdout
+    )

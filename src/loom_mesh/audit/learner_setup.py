@@ -45,7 +45,7 @@ def create_learner(
         threadpool_limits(thread_count)
     run_self_test(backend)
     estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
-    free_bytes = measure_available_memory_bytes() - estimate.host_bytes
+    free_bytes = measure_available_memory_bytes() - estimate.resident_host_bytes
     if backend.name == "cuda":
         from loom_mesh.exact.cuda.backend import measure_free_bytes
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW, SECONDS_PER_DAY, Plan
+from loom_mesh.chain.task_sizes import limit_task_size
 from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.sync.catch_up.server import MIN_LIMITED_SERVER_COUNT
@@ -22,6 +23,7 @@ class Forecast(NamedTuple):
     epoch_limits: dict[str, float]  # The least epoch duration that each resource permits.
     tokens_per_epoch: int
     typical_bytes_per_epoch: float  # Sent plus received.
+    downlink_bytes_per_second: float  # Of a newcomer.
     join_seconds: float
 
     @property
@@ -33,9 +35,20 @@ class Forecast(NamedTuple):
         return SECONDS_PER_DAY / self.epoch_seconds
 
 
-def estimate_run(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAULT_TOKENS_PER_SECOND) -> Forecast:
+def estimate_run(
+    config: RunConfig,
+    plan: Plan,
+    tokens_per_second: float = DEFAULT_TOKENS_PER_SECOND,
+    downlink_bytes_per_second: float | None = None,
+) -> Forecast:
+    """By default, a newcomer's downlink has the rate of the planned uplink."""
     mesh, uplink = config.mesh, plan.uplink_bytes_per_second
-    task_seconds = mesh.task_seconds or config.training.get_task_token_count(config.model) / tokens_per_second
+    downlink = downlink_bytes_per_second or uplink
+    sequence_count, sequence_length = config.training.get_sequence_count(), config.model.sequence_length
+    if mesh.task_seconds:
+        sequence_count = limit_task_size(tokens_per_second * mesh.task_seconds / sequence_length, sequence_count)
+    token_count = sequence_count * sequence_length
+    task_seconds = token_count / tokens_per_second
     compute_seconds = task_seconds + OVERHEAD_SECONDS_PER_PARAMETER * config.model.parameter_count
     timing, link_seconds = TimingEstimator(plan).estimate_timing(), plan.roofline_epoch_seconds / LINK_UTILIZATION
     consensus_seconds = 2 * timing.estimate_phase_seconds(plan.node_count)
@@ -52,14 +65,15 @@ def estimate_run(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAU
     queueing_seconds = QUEUEING_FACTOR * plan.roofline_epoch_seconds
     name = "uplinks" if queueing_seconds > consensus_seconds else "consensus"
     limits[name] = max(limits[name], consensus_seconds + queueing_seconds)
-    # A newcomer gets what one traffic cap leaves per epoch, from the unused uplinks, and must outrun the deltas.
+    # A newcomer gets what one traffic cap leaves per epoch, from the unused uplinks and through its own downlink.
+    # It must outrun the deltas.
     epoch_seconds, sent_bytes = max(limits.values()), plan.roofline_epoch_seconds * uplink
     server_bytes = uplink * epoch_seconds - sent_bytes
     if plan.node_count >= MIN_LIMITED_SERVER_COUNT:
         server_bytes = min(server_bytes, plan.max_sync_bytes)
-    spare_bytes = min(plan.usable_traffic_bytes, plan.node_count * server_bytes)
+    spare_bytes = min(plan.usable_traffic_bytes, plan.node_count * server_bytes, downlink * epoch_seconds)
     checkpoint_bytes = estimate_memory(config.model, config.training, mesh.pipeline_depth).checkpoint_bytes
     gained_bytes = spare_bytes - plan.exchange.delta_bytes
     join_seconds = epoch_seconds * checkpoint_bytes / gained_bytes if gained_bytes > 0 else math.inf
-    token_count = round(task_seconds * tokens_per_second)
-    return Forecast(token_count, task_seconds, limits, token_count * plan.group_count, 2 * sent_bytes, join_seconds)
+    tokens_per_epoch = token_count * plan.group_count
+    return Forecast(token_count, task_seconds, limits, tokens_per_epoch, 2 * sent_bytes, downlink, join_seconds)

@@ -8,8 +8,9 @@ import msgspec
 from loom_mesh.chain.genesis import Member, create_genesis
 from loom_mesh.chain.planner import check_window_fits
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.cli.corpus_passes import print_with_corpus_passes
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.plan import describe_task
 from loom_mesh.cli.run_checks import check_distinct_addresses, pin_usable_data
@@ -46,21 +47,24 @@ def run_command(arguments: argparse.Namespace) -> int:
     pinned_data = pin_usable_data(config.data, config.model)
     if config.initial_weights_hash:
         load_exported_weights(config.model, config.data, config.initial_weights_hash)
-    config = msgspec.structs.replace(config, data=pinned_data)
+    pinned_config = msgspec.structs.replace(config, data=pinned_data)
 
     secret = read_key_file(key_path) if key_path.exists() else secrets.token_bytes(SECRET_BYTES)
-    genesis = create_genesis(config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))
+    genesis = create_genesis(pinned_config, NodeKey(secret).public_key, members, secrets.token_bytes(SECRET_BYTES))
     check_window_fits(genesis.plan)
     if not key_path.exists():
         create_key_file(key_path, secret)
     write_json(genesis_path, genesis, is_exclusive=True)
-    print_fields(
+    forecast = estimate_run(genesis.config, genesis.plan)
+    print_with_corpus_passes(
         [
             ("Run id", genesis.run_id.hex()),
             ("Members", f"{len(members)}; finalization needs {compute_quorum(len(members))} of them running"),
-            ("Task", describe_task(genesis.config, genesis.plan)),
+            ("Task", describe_task(genesis.config, forecast)),
             ("Genesis", f"{genesis_path} (public; copy it to every member)"),
             ("Admission key", f"{key_path} (secret; back it up and keep it off the nodes)"),
-        ]
+        ],
+        config,  # Pinning has removed a mirror's credentials.
+        forecast,
     )
     return 0

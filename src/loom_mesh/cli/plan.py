@@ -10,10 +10,11 @@ from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, check_window_fits
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
+from loom_mesh.cli.corpus_passes import print_with_corpus_passes
 from loom_mesh.cli.files import parse_toml, read_json
-from loom_mesh.cli.forecast import DEFAULT_TOKENS_PER_SECOND, estimate_run
-from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_fields
-from loom_mesh.cli.options import parse_count, parse_path
+from loom_mesh.cli.forecast import DEFAULT_TOKENS_PER_SECOND, Forecast, estimate_run
+from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate
+from loom_mesh.cli.options import parse_count, parse_path, parse_rate
 from loom_mesh.cli.run_file import read_run_config, replace_node_count
 from loom_mesh.testbed.scenario import Scenario
 
@@ -32,13 +33,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help=f"training speed of a typical node, as `loom doctor` measures it (default: {DEFAULT_TOKENS_PER_SECOND})",
     )
+    parser.add_argument(
+        "--downlink", type=parse_rate, metavar="RATE", help="of a newcomer, such as 100Mbit (default: the run's uplink)"
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     config, plan = _load_plan(arguments.config, arguments.node_count)
     scenario_speed = config.cpu.tokens_per_second if isinstance(config, Scenario) else None
     speed = arguments.tokens_per_second or scenario_speed or DEFAULT_TOKENS_PER_SECOND
-    print_fields(list_plan_fields(config, plan) + list_forecast_fields(config, plan, speed))
+    scenario_downlink = config.network.downlink_bits_per_second if isinstance(config, Scenario) else None
+    forecast = estimate_run(config, plan, speed, (arguments.downlink or scenario_downlink or 0) / 8)
+    fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast)
+    print_with_corpus_passes(fields, config, forecast)
     check_window_fits(plan)
     return 0
 
@@ -56,14 +63,15 @@ def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
     return config, create_plan(config, config.mesh.expected_node_count or 0)
 
 
-def describe_task(config: RunConfig, plan: Plan, tokens_per_second: float = DEFAULT_TOKENS_PER_SECOND) -> str:
-    forecast = estimate_run(config, plan, tokens_per_second)
-    duration = format_duration(forecast.task_seconds)
-    return f"{forecast.task_token_count:,} tokens: {duration} at {tokens_per_second:,.0f} tokens/s"
+def describe_task(config: RunConfig, forecast: Forecast) -> str:
+    token_count, first_count = forecast.task_token_count, config.training.get_task_token_count(config.model)
+    speed = token_count / forecast.task_seconds
+    text = f"{token_count:,} tokens: {format_duration(forecast.task_seconds)} at {speed:,.0f} tokens/s"
+    return text if first_count == token_count else f"{text}; {first_count:,} until the nodes have measured their speed"
 
 
-def list_forecast_fields(config: RunConfig, plan: Plan, tokens_per_second: float) -> list[tuple[str, object]]:
-    forecast, epoch_count = estimate_run(config, plan, tokens_per_second), resources.get_epoch_count(config)
+def list_forecast_fields(config: RunConfig, plan: Plan, forecast: Forecast) -> list[tuple[str, object]]:
+    epoch_count = resources.get_epoch_count(config)
     limit, daily_count = max(forecast.epoch_limits, key=forecast.epoch_limits.__getitem__), forecast.epochs_per_day
     typical, worst = (
         format_bytes(int(daily_count * byte_count))
@@ -73,14 +81,16 @@ def list_forecast_fields(config: RunConfig, plan: Plan, tokens_per_second: float
         format_duration(epoch_count * forecast.epoch_seconds),
         epoch_count * forecast.tokens_per_epoch,
     )
-    can_join = math.isfinite(forecast.join_seconds)
+    join_time = format_duration(forecast.join_seconds)
+    if not math.isfinite(forecast.join_seconds):
+        join_time = "never, since the deltas fill the links,"
     return [
-        ("Task of each group", describe_task(config, plan, tokens_per_second)),
+        ("Task of each group", describe_task(config, forecast)),
         ("Estimated epoch time", f"{format_duration(forecast.epoch_seconds)}, limited by {limit}"),
         ("  tokens per day", f"{daily_count * forecast.tokens_per_epoch:,.0f}"),
         ("  time to finish", f"{duration} for {epoch_count:,} epochs and {token_count:,} tokens"),
         ("  traffic per day", f"{typical} for a typical node, {worst} for the busiest"),
-        ("  time to join", format_duration(forecast.join_seconds) if can_join else "never: the uplinks are full"),
+        ("  time to join", f"{join_time} with a downlink of {format_rate(forecast.downlink_bytes_per_second)}"),
     ]
 
 

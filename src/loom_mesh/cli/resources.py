@@ -38,7 +38,7 @@ class MemoryNeeds(NamedTuple):
 
 def estimate_memory_needs(config: RunConfig) -> MemoryNeeds:
     estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
-    host_bytes = _INTERPRETER_BYTES + estimate.host_bytes
+    host_bytes = _INTERPRETER_BYTES + estimate.resident_host_bytes
     return MemoryNeeds(host_bytes + estimate.recomputing_task_bytes, host_bytes, estimate.recomputing_task_bytes)
 
 

@@ -12,6 +12,7 @@ from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.training_config import TrainingConfig
 
 _FRAGMENTATION_FACTOR = 1.1
+_HEAP_FACTOR = 1.2  # glibc keeps freed pages. At 1.3B, 22.1 GB of arrays take 26.5 GB.
 _CONCURRENT_JOB_COUNT = 3  # A task, an audit and the factors. With `recompute_activations` they run one at a time.
 _CHECKPOINT_COUNT = 4  # A task's base, the finalized checkpoint, a proposed one, and that of an audit.
 _BASIS_COPY_COUNT = 2.25  # The node's checkpoints share all bases but one slice. An audit has its own.
@@ -23,6 +24,11 @@ class MemoryEstimate(NamedTuple):
     host_bytes: int  # The checkpoints and residuals that a node holds during an audit.
     task_bytes: int  # One task on the training device.
     recomputing_task_bytes: int  # The same with `recompute_activations`.
+
+    @property
+    def resident_host_bytes(self) -> int:
+        """The resident set size that `host_bytes` cause."""
+        return int(_HEAP_FACTOR * self.host_bytes)
 
     def needs_recomputation(self, free_device_bytes: int) -> bool:
         return _CONCURRENT_JOB_COUNT * self.task_bytes > free_device_bytes

@@ -171,6 +171,16 @@ def check_data_fits_model(config: DataConfig, vocabulary_size: int, sequence_len
             raise DataError("".join(f"data.mixture {item.directory!r}: " for item in mixture) + str(error)) from None
 
 
+def count_training_tokens(config: DataConfig) -> list[int]:
+    """Return the size of each component's training split. Synthetic data is unbounded, and has none."""
+    if config.source == "synthetic":
+        return []
+    locations = list_locations(config, None)
+    if config.source == "directory":
+        return [_open_directory(config, locations[0]).training_token_count]
+    return [dataset.training_token_count for dataset in _open_shards(config, ReplicatedStore(locations))]
+
+
 def load_tokenizer_definition(
     config: DataConfig, vocabulary_size: int, location_override: DataLocations = None
 ) -> TokenizerDefinition:
