@@ -8,6 +8,21 @@
 
 **Fix.** If a quorum of those voters has left or is leaving, one more round covers the whole ledger.
 
+**That fix covered only the handover, not the departure after it.** On real processes, four of five nodes handed over up to epoch 21,
+finalized up to 26 and exited. The fifth, suspended for 5 s, lacked the last one or two epochs in 6 of 7 runs. The checker missed it, since it
+stopped at the epoch of the announcement.
+
+**Second fix,** which replaces the first. When its departure has ended, a leaver counts the members that stay and were present for the epochs after its
+handover. If they are no quorum, or the chain has stalled, it stops voting and runs a final round. That covers one epoch more than its ledger had,
+since its last vote can still finalize that. If no public node stays, a public leaver first waits until the leavers behind NAT are silent, for at most
+2,048 hops. The checker now reads the disks at the exit, and omits the latest epoch only while a quorum still runs.
+
+| Option | Why not |
+|---|---|
+| A final round at every exit | It doubles the queries of ordinary churn, where the staying quorum hands over in turn |
+| Rounds that follow the tip while the leaver votes | Leavers that are a quorum keep moving the tip |
+| A message that announces an exit | It can be lost, so silence must be handled anyway |
+
 **The checker** also demanded a handover to a concurrent leaver that restarts seconds before the exit (seed 3153), which no leaver can
 know. It counts that node only 12 epochs after its restart. See [a leaver that returns](returned-leaver.md).
 
@@ -15,4 +30,4 @@ know. It counts that node only 12 epochs after its restart. See [a leaver that r
 latest epochs are then only in the stores of stopped nodes. No message can cross, so the leaver cannot even tell whether that member still runs;
 waiting would make every stop of a whole mesh with such a member hang. The run is paused, and needs one of those stores to resume anyway.
 
-**Test.** `test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too` in `tests/sync/test_handover.py`.
+**Tests.** `test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too` and the next two in `tests/sync/test_handover.py`.

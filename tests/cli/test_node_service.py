@@ -1,7 +1,6 @@
 """A node's life as a service: restarts without options, pauses, signals and a full disk."""
 
 import configparser
-import dataclasses
 import errno
 import json
 import os
@@ -17,8 +16,6 @@ from loom_mesh.cli.main import create_parser
 from loom_mesh.node import runtime
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.participation import Participation
-from loom_mesh.sync.history.handover import OUTDATED_PEERS_REASON
-from loom_mesh.sync.service import SyncService
 
 
 @pytest.fixture(autouse=True)
@@ -160,37 +157,6 @@ def test_departure_steps_reserve_traffic_for_a_deferral(run_loom, monkeypatch, r
         "handover": pytest.approx(15 + deferral_cap_count, abs=2),  # Other callers read the status too.
         "deregistration": pytest.approx(9 + deferral_cap_count, abs=2),
     }
-
-
-@pytest.mark.parametrize("is_signaled", [False, True])
-def test_only_a_scheduled_pause_skips_the_wait_for_an_updated_peer(run_loom, monkeypatch, is_signaled):
-    def explain_wait(service):
-        if service._handover.is_started:
-            wait_counts.append(1)
-            if len(wait_counts) in ((60,) if is_signaled else (60, 70)):
-                signal.raise_signal(signal.SIGTERM)
-            return OUTDATED_PEERS_REASON
-        return None
-
-    def request_stop(status):
-        if is_signaled and not requests:
-            signal.raise_signal(signal.SIGTERM)
-        requests.append(status)
-        return not is_signaled
-
-    def run_node(options, components):
-        components = dataclasses.replace(components, inspect_status=request_stop)
-        stop_reasons.append(real_run_node(options, components))
-        return runtime.StopReason.SIGNAL
-
-    requests, wait_counts, stop_reasons, real_run_node = [], [], [], runtime.run_node
-    monkeypatch.setattr(runtime, "_WAIT_LOG_INTERVAL_SECONDS", 0)
-    monkeypatch.setattr(runtime, "run_node", run_node)
-    monkeypatch.setattr(SyncService, "explain_handover_wait", explain_wait)
-    options = "--device numpy --no-api --outbound-only --listen 127.0.0.1:0"
-    assert run_loom(f"node --genesis genesis.json {options}").exit_status == 0
-    assert stop_reasons == [runtime.StopReason.SIGNAL if is_signaled else runtime.StopReason.STATUS]
-    assert (len(wait_counts) >= 60) == is_signaled
 
 
 def test_start_on_a_full_disk_frees_the_reserve_and_then_waits_for_space(run_loom, monkeypatch):

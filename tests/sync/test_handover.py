@@ -80,6 +80,53 @@ def test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too():
         assert max(list_event_epochs(simulation, host, "handed_over")) >= tip_epoch
 
 
+def delay_remaining_host(simulation, leavers, remaining_host):
+    """It misses the epochs of the departure, which begins after the first handover."""
+    for host in leavers:
+        simulation.request_leave(host)
+    assert simulation.run_until(lambda: all(list_event_epochs(simulation, host, "handed_over") for host in leavers))
+    simulation.set_paused(remaining_host, True)
+    assert simulation.run_until(lambda: all(host.process.core.membership.has_left for host in leavers if host.process))
+    assert remaining_host.process.core.ledger.state.epoch < simulation.monitor.latest_state.epoch
+    simulation.set_paused(remaining_host, False)
+
+
+@pytest.mark.parametrize("has_final_round", [True, False])
+def test_leavers_that_are_a_quorum_hand_over_the_epochs_of_their_departure(monkeypatch, has_final_round):
+    if not has_final_round:
+        monkeypatch.setattr(Handover, "prepare_exit", lambda self: None)
+    simulation = start_mesh(12, node_count=5)
+    *leavers, remaining_host = simulation.hosts
+    delay_remaining_host(simulation, leavers, remaining_host)
+    assert simulation.run_until(lambda: not any(host.is_running for host in leavers))
+    assert has_delta(simulation, remaining_host, simulation.monitor.latest_state.epoch) == has_final_round
+    assert ("custody" in list_invariants(simulation)) != has_final_round
+
+
+def test_last_public_node_exits_after_the_leavers_behind_nat(monkeypatch):
+    simulation = Simulation(create_small_config(node_count=5, outbound_only_fraction=0.8, symmetric_nat_fraction=0.25))
+    (remaining_host,) = (host for host in simulation.hosts if host.link.addressing.is_symmetric)
+    (public_host,) = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    leavers = [host for host in simulation.hosts if host is not remaining_host]
+    assert simulation.run_to_epoch(12)
+    memberships = [host.process.core.membership for host in leavers if host is not public_host]
+    with monkeypatch.context() as patch:  # The chain defers their departures.
+        for membership in memberships:
+            patch.setattr(membership, "leave_mesh", lambda: None)
+        for host in leavers:
+            simulation.request_leave(host)
+        assert simulation.run_until(lambda: public_host.process.core.membership.has_left)
+        simulation.advance_time(10)
+        assert public_host.is_running and "no public node" in public_host.process.core.get_status().leave_wait_reason
+    for membership in memberships:
+        membership.leave_mesh()
+    assert simulation.run_until(lambda: sum(host.is_running for host in leavers) <= 1)
+    assert public_host.is_running
+    assert simulation.run_until(lambda: not public_host.is_running)
+    assert has_delta(simulation, remaining_host, simulation.monitor.latest_state.epoch)
+    assert "custody" not in list_invariants(simulation)
+
+
 def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(request):
     config = create_small_config(node_count=4, outbound_only_fraction=0.75, symmetric_nat_fraction=1 / 3)
     simulation = Simulation(config)

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Predecessor, create_genesis
-from loom_mesh.chain.records import ExpiredAccount, Profile, hash_public_key
+from loom_mesh.chain.records import ExpiredAccount, hash_public_key
 from loom_mesh.cli.sources import open_any_source, open_stored_run
 from loom_mesh.migration import released_archive
 from loom_mesh.migration.released_archive import ReleasedArchive
@@ -20,9 +20,7 @@ from loom_mesh.stored_runs.genesis_2 import records
 from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer
 from loom_mesh.stored_runs.interface import ReplayOptions
 from loom_mesh.sync.history import released_ledger, run_summary
-from loom_mesh.sync.history.handover import Handover
 from loom_mesh.sync.history.pieces import PieceKey
-from loom_mesh.sync.service import SyncService
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -83,31 +81,6 @@ def test_downloaded_run_survives_the_next_migration(monkeypatch):
     second = migrate_mesh(monkeypatch, first, holder_count=1)
     assert second.run_to_epoch(LAST_EPOCH) and second.run_until(lambda: count_min_holders(second.hosts, first) == 4)
     assert count_min_holders(migrate_mesh(monkeypatch, second).hosts[1:], first) == 3
-
-
-def test_leaver_counts_no_outdated_node_as_a_holder_of_a_retired_run(monkeypatch):
-    monkeypatch.setitem(globals(), "LAST_EPOCH", 4)
-    simulation = migrate_mesh(monkeypatch, start_mesh(LAST_EPOCH), holder_count=1)
-    leaver = simulation.hosts[0]
-    with monkeypatch.context() as patch:
-        patch.setattr(SyncService, "handle_retired_message", lambda *_: None)
-        patch.setattr(Handover, "_find_outdated_profile", lambda *_: Profile(protocol_version=1))
-        simulation.request_leave(leaver)
-        assert simulation.run_to_epoch(20) and "0.2.0" in leaver.process.core.get_status().leave_wait_reason
-    assert simulation.run_until(lambda: not leaver.is_running)
-
-
-def test_first_upgraded_node_of_a_successor_leaves_beside_outdated_nodes(monkeypatch, request):
-    monkeypatch.setitem(globals(), "LAST_EPOCH", 4)
-    simulation = migrate_mesh(monkeypatch, start_mesh(LAST_EPOCH), holder_count=1)
-    monkeypatch.setattr(SyncService, "handle_retired_message", lambda *_: None)
-    monkeypatch.setattr(Handover, "_find_outdated_profile", lambda *_: Profile(protocol_version=1))
-    simulation.request_leave(leaver := simulation.hosts[0])
-    assert simulation.run_to_epoch(40)  # A departure usually takes a dozen epochs.
-    assert not leaver.is_running or "0.2.0" in leaver.process.core.get_status().leave_wait_reason
-    reason = "release 0.2.0 cannot store a retired run for another node, and the leaver may hold the only copy"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert not leaver.is_running
 
 
 def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):

@@ -56,13 +56,20 @@ def test_status_permits_no_further_restore_while_a_restored_member_abstains():
     assert host.process.core.services.votes.has_log()
 
 
-def test_status_permits_no_restore_after_a_snapshot_until_the_passed_deltas_are_fetched():
+@pytest.mark.parametrize("restarts", [False, True])
+def test_status_permits_no_restore_after_a_snapshot_until_the_passed_deltas_are_fetched(restarts):
     """The member keeps its vote log and its registration, so its ledger does not skip."""
     simulation = start_mesh(OLD_EPOCHS[-1] - 24, checkpoint_bytes=3000)
     host, core = simulation.hosts[0], simulation.hosts[0].process.core
     simulation.set_paused(host, True)
     assert simulation.run_to_epoch(OLD_EPOCHS[-1])
     simulation.set_paused(host, False)
+    if restarts:
+        assert simulation.run_until(lambda: core.tip.state.epoch >= OLD_EPOCHS[-1])
+        assert list_missing_deltas(simulation, [host])
+        simulation.restart_process(host, "intact")
+        core = host.process.core
+        assert core.get_status().lacks_history
     assert simulation.run_until(lambda: core.tip.state.epoch >= OLD_EPOCHS[-1] and is_restore_permitted(host))
     assert list_event_epochs(simulation, host, "snapshot_selected") and not core.ledger.first_epoch
     assert list_missing_deltas(simulation, [host]) == []

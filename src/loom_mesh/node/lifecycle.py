@@ -5,6 +5,7 @@ While the tip equals the ledger, the node runs consensus for the next epoch, and
 
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import Certificate
+from loom_mesh.membership.machine import DepartureEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.network_upkeep import NetworkUpkeep
@@ -15,7 +16,7 @@ from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.catch_up.ledger import LedgerAdvanced
 from loom_mesh.sync.catch_up.weights import SnapshotLoaded
-from loom_mesh.sync.history.handover import HandoverChanged
+from loom_mesh.sync.history.handover import HandoverChanged, VotingEnded
 from loom_mesh.sync.recency.poller import TipConfirmed
 
 MAX_TICK_SECONDS = 20
@@ -35,6 +36,8 @@ class Lifecycle:
         services.effects.subscribe(SnapshotLoaded, self._handle_snapshot)
         services.effects.subscribe(TipConfirmed, self._handle_confirmation)
         services.effects.subscribe(HandoverChanged, self._continue_departure)
+        services.effects.subscribe(DepartureEnded, self._continue_departure)
+        services.effects.subscribe(VotingEnded, lambda _: services.votes.stop_signing())
 
     def start(self) -> None:
         services, tip = self._services, self._services.tip
@@ -58,9 +61,11 @@ class Lifecycle:
         self._services.trainer.stop()
         self._services.auditor.stop()
 
-    def _continue_departure(self, _: HandoverChanged) -> None:
+    def _continue_departure(self, _: HandoverChanged | DepartureEnded) -> None:
         if reason := self._services.sync.explain_handover_wait():
             self._services.outbox.record_event("handover_waiting", reason=reason)
+        elif self._services.membership.has_left:
+            self._services.sync.prepare_exit()
         else:
             self._services.membership.leave_mesh()
 

@@ -48,7 +48,6 @@ from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
-from loom_mesh.sync.history.handover import OUTDATED_PEERS_REASON
 
 logger = logging.getLogger(__name__)
 
@@ -266,6 +265,9 @@ class _NodeProcess:
         self._stop_requested.clear()
         if not self._core.has_left:
             logger.warning("leaving the mesh; this node votes until the chain has removed it. Signal again to stop now")
+        await self._await_departure()
+
+    async def _await_departure(self) -> None:
         logged_reason, log_time = None, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
         while not (self._core.has_left or self._stop_requested.is_set()):
             if self._components.is_traffic_exhausted(self._endpoint.sent_bytes + self._endpoint.received_bytes):
@@ -277,17 +279,14 @@ class _NodeProcess:
                 reason = self._core.get_status().leave_wait_reason
                 if reason and reason != logged_reason:
                     logger.warning("waiting to leave, because %s", reason)
-                if reason == OUTDATED_PEERS_REASON and self._stop_reason == StopReason.STATUS:
-                    self._core.request_deregistration()  # The node keeps its store, and resumes after this pause.
-                    if self._core.membership.has_left:
-                        logger.warning("no other node holds the retired run; keep the data directory")
-                        break
                 logged_reason, log_time = reason, time.monotonic() + _WAIT_LOG_INTERVAL_SECONDS
             await asyncio.sleep(0.02)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_LEAVE_TIMEOUT_SECONDS):
                 while self._endpoint.get_queued_bytes(Priority.URGENT):
                     await asyncio.sleep(0.02)
+        if not (self._core.has_left or self._stop_requested.is_set()):  # It has finalized a further epoch meanwhile.
+            await self._await_departure()
 
     def _record_event(self, name: str, fields: dict[str, object]) -> None:
         self._event_log.record_event(name, fields)
@@ -295,6 +294,8 @@ class _NodeProcess:
         if name == "storage_error" and not self._has_logged_storage_error:
             self._has_logged_storage_error = True
             logger.warning("%s; the node casts no vote until a retry succeeds", fields["reason"])
+        if name == "handed_over" and not fields["holder_count"]:
+            logger.warning("no remaining node has confirmed that it holds this node's epochs; keep the data directory")
         if name == "fork_detected":
             logger.warning("ALARM: epoch %s has two certified hashes: %s", fields["epoch"], fields["hashes"])
         self._components.on_event(name, fields)

@@ -3,6 +3,7 @@
 - Peers have confirmed the ledger.
 - The node has a vote log that does not end after the signed epoch (`VoteStore`).
 - The rollback check has ended. At a first start, only commit votes wait for it.
+- The final round of a handover has not started.
 - The vote log that records the signature is synced.
 """
 

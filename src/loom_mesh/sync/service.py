@@ -104,6 +104,10 @@ class SyncService:
         for run in self._iterate_retired_runs():
             run.start_handover()
 
+    def prepare_exit(self) -> None:
+        """The departure has ended, and no handover waits. A retired run has gained no epoch meanwhile."""
+        self._handover.prepare_exit()
+
     def explain_handover_wait(self) -> str | None:
         """Return why this node must not leave yet."""
         return next((item.wait_reason for item in self._list_handovers() if item.wait_reason), None)

@@ -2,6 +2,9 @@
 
 The leaver asks each segment's nodes in the order of their ranks, in which they become its replicas as the registry
 shrinks. They fetch what they lack. Each of them hands over in turn before it leaves, so a report stays valid.
+
+The chain grows during the departure. Unless a quorum that holds those later epochs stays, the leaver then stops voting
+and hands them over in a final round.
 """
 
 import functools
@@ -11,7 +14,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
-from loom_mesh.chain.records import Profile
+from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
@@ -41,11 +45,16 @@ VERIFICATION_INTERVAL_EPOCHS = 16
 OVERDUE_VERIFICATION_COUNT = 4  # After so many intervals, other nodes are asked even if the replicas would suffice.
 FINAL_HOLDER_COUNT = 2  # A majority of the smallest mesh that can continue without the leavers.
 CHECK_REASON = "it checks that the remaining nodes hold its finalized epochs"
-OUTDATED_PEERS_REASON = "the other nodes run release 0.2.0, which cannot take over its retired run"
+MAX_RELAY_WAIT_HOPS = 2048  # Any member can pose as a leaver that never exits.
+RELAY_REASON = "no public node stays, and leavers behind NAT still need one"
 
 
 class HandoverChanged(Effect):
     """`Handover.wait_reason` has changed."""
+
+
+class VotingEnded(Effect):
+    """This node must sign nothing more, so that its final round covers every epoch that it has helped to finalize."""
 
 
 @dataclass
@@ -90,7 +99,9 @@ class Handover:
         self._pending = EpochSet()  # Held by this node, and by too few others.
         self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
         self._verification_count = self._holder_count = 0
-        self._is_searching = self._covers_latest_epochs = self.is_started = False
+        self._is_searching = self.is_started = False
+        self._departure_time: float | None = None  # Since then, only the handover keeps this node running.
+        self._last_vote_epoch: int | None = None  # Set by the first final round.
         self._has_checked = False  # The current rounds may have released epochs to `_holder_count` holders.
         self._finalization_time = outbox.time()
         self.wait_reason: str | None = None
@@ -104,11 +115,18 @@ class Handover:
         if is_provisional and self._select_candidates()[1] > self._holder_count:
             self._set_wait_reason(CHECK_REASON)
             self._restart_rounds()
+        self._check_exit()
 
     def start(self) -> None:
         if not self.is_started:
             self.is_started, self.wait_reason = True, CHECK_REASON
             self._start_round()
+
+    def prepare_exit(self) -> None:
+        """Call once the departure has ended, and no handover waits."""
+        if self._departure_time is None:
+            self._departure_time = self._outbox.time()
+        self._check_exit()
 
     def handle_message(self, peer: bytes, message: CustodyMessage) -> None:
         if not self.is_started:
@@ -139,18 +157,65 @@ class Handover:
     def _get_end_epoch(self) -> int:
         """The latest epochs are on a quorum of voters, while other peers may not have finalized them yet."""
         state = self._ledger.state
-        is_complete = state.is_finished or self._is_stalled() or self._has_no_staying_voter()
+        is_complete = state.is_finished or self._is_stalled() or self._last_vote_epoch is not None
         return 1 + max(0, state.epoch - (0 if is_complete else MAX_LIVE_LAG_EPOCHS))
 
-    def _has_no_staying_voter(self) -> bool:
-        """Return whether a quorum of the nodes that could vote on the latest epochs has left or is leaving."""
+    def _list_staying_accounts(self) -> list[Account]:
         state = self._ledger.state
-        if state.is_finished or not state.recent:
-            return False
-        voters = state.recent[-MAX_LIVE_LAG_EPOCHS:][0].assignment.registry
         leavers = {self.local.key.transport_key, *(key for key, item in self._successors.items() if item.is_leaving)}
-        staying = set(voters).intersection(state.registry).difference(map(state.find_node_id, leavers))
-        return len(voters) - len(staying) >= compute_quorum(len(voters))
+        excluded = {*map(state.find_node_id, leavers), *state.retained_leavers, *state.missed_heartbeats, *state.banned}
+        return [state.accounts[node_id] for node_id in state.registry if node_id not in excluded]
+
+    def _needs_final_round(self) -> bool:
+        """A quorum that stays, and was present for the epochs after the latest round, hands those over in turn."""
+        state = self._ledger.state
+        last_epoch = state.epoch if self._last_vote_epoch is None else min(state.epoch, self._last_vote_epoch)
+        if self._departure_time is None or last_epoch < self._end_epoch:
+            return False
+        holder_count = sum(account.presence_epoch < self._end_epoch for account in self._list_staying_accounts())
+        return holder_count < compute_quorum(len(state.registry)) or self._is_stalled()
+
+    def _list_dependent_leavers(self) -> list[bytes]:
+        """Return the running leavers behind NAT, if only leaving public nodes connect them to the members that stay."""
+        hop_seconds, now = self.local.timing.hop_seconds, self._outbox.time()
+        if self._departure_time is None or now > self._departure_time + MAX_RELAY_WAIT_HOPS * hop_seconds:
+            return []
+        is_relay = self._is_public(self.local.key.transport_key)
+        if not is_relay or any(is_public(item.profile.reachability) for item in self._list_staying_accounts()):
+            return []
+        return [
+            peer
+            for peer, item in self._successors.items()
+            if item.is_leaving and not self._is_public(peer) and now - item.unanswered_time < SILENCE_HOPS * hop_seconds
+        ]
+
+    def _is_public(self, transport_key: bytes) -> bool:
+        state = self._ledger.state
+        node_id = state.find_node_id(transport_key)
+        return node_id is not None and is_public(state.accounts[node_id].profile.reachability)
+
+    def _check_exit(self) -> None:
+        is_done = self.wait_reason is None and self._departure_time is not None
+        if is_done and (self._needs_final_round() or self._list_dependent_leavers()) and self._select_candidates()[0]:
+            self._set_wait_reason(CHECK_REASON)
+            self._check_custody()
+
+    def _await_leavers(self, leavers: list[bytes]) -> None:
+        """An exit sends no message, so only unanswered queries show it."""
+        leavers.sort(key=lambda peer: -self._successors[peer].unanswered_time)
+        queries: dict[bytes, CustodyMessage] = dict.fromkeys(leavers[:LEAVERS_PER_EPOCH], CustodyQuery(True, (), ()))
+        if not self._timers.is_scheduled("leavers"):
+            self._timers.schedule("leavers", RETRY_HOPS * self.local.timing.hop_seconds, self._check_custody)
+            for peer in send_affordable_messages(self._outbox, self._budget, queries):
+                successor = self._successors[peer]
+                successor.unanswered_time = min(successor.unanswered_time, self._outbox.time())
+        self._set_wait_reason(RELAY_REASON)
+
+    def _start_final_round(self) -> None:
+        if self._last_vote_epoch is None:
+            self._last_vote_epoch = self._ledger.state.epoch + 1
+            self._outbox.emit(VotingEnded())
+        self._start_round()
 
     def _restart_rounds(self) -> None:
         self._end_epoch, self._has_checked = 0, False
@@ -186,37 +251,37 @@ class Handover:
         """Return the peers that remain, and how many of them must hold each epoch."""
         peers = self._list_peers()
         candidates = list(filter(self._is_candidate, peers))
-        has_candidates = bool(candidates)
-        if self._archive.rules.genesis.run_id != self.local.run_id:  # Release 0.2.0 holds no retired run for others.
-            candidates = [peer for peer in candidates if not self._find_outdated_profile(peer)]
         # A node behind a symmetric NAT can ask only the public nodes, which are a sample of the replicas.
         reachable_share = min(1, len(peers) / max(1, len(self._ledger.state.registry) - 1))
-        holder_count = has_candidates * (len(candidates) // 2 + 1)
+        holder_count = bool(candidates) * (len(candidates) // 2 + 1)
         return candidates, min(holder_count, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
 
     def _check_custody(self) -> None:
-        if self._is_searching or self.wait_reason is None:
+        if self.wait_reason is None:
+            self._check_exit()
+            return
+        if self._is_searching:
             return
         candidates, holder_count = self._select_candidates()
         if self._has_checked and self._holder_count < min(holder_count, FINAL_HOLDER_COUNT):
             self._restart_rounds()
             return
         self._holder_count, self._has_checked, timing = holder_count, True, self.local.timing
-        self._pending -= _find_common_epochs(map(self._get_held_epochs, candidates), self._pending, holder_count)
+        reports = (self._successors[peer].held for peer in candidates)
+        self._pending -= _find_common_epochs(reports, self._pending, holder_count)
         if self._pending:
             self._send_queries(candidates, holder_count)
             self._timers.schedule("check", RETRY_HOPS * timing.hop_seconds, self._check_custody)
             self._timers.schedule("verify", VERIFICATION_INTERVAL_EPOCHS * timing.epoch_seconds, self._verify_segment)
-            if not candidates:
-                self._set_wait_reason(OUTDATED_PEERS_REASON)
-            elif sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
+            if sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
                 self._set_wait_reason("too few of the remaining nodes hold its finalized epochs, and they fetch them")
         elif candidates and self._get_end_epoch() - self._end_epoch >= self._round_epochs:
             self._round_epochs *= 2  # The rounds end even if each takes many epochs.
             self._start_round()
-        elif candidates and not self._covers_latest_epochs and self._has_no_staying_voter():
-            self._covers_latest_epochs = True
-            self._start_round()
+        elif candidates and (leavers := self._list_dependent_leavers()):
+            self._await_leavers(leavers)
+        elif candidates and self._needs_final_round():
+            self._start_final_round()
         else:
             self._timers.cancel("verify")
             self._outbox.record_event("handed_over", epoch=self._end_epoch - 1, holder_count=holder_count)
@@ -247,21 +312,6 @@ class Handover:
         node_id = state.find_node_id(peer)
         is_absent = node_id is None or state.missed_heartbeats.get(node_id, 0) >= EVICTION_MISS_COUNT
         return not (is_absent or peer in self._earlier_leavers or self._is_stalled())
-
-    def _find_outdated_profile(self, peer: bytes) -> Profile | None:
-        """A node of protocol 1 answers no query."""
-        state = self._ledger.state
-        if not self._is_silent(peer) or (node_id := state.find_node_id(peer)) is None:
-            return None
-        return profile if (profile := state.accounts[node_id].profile).protocol_version == 1 else None
-
-    def _get_held_epochs(self, peer: bytes) -> EpochSet:
-        held, profile = self._successors[peer].held, self._find_outdated_profile(peer)
-        if profile and not profile.lacks_history:
-            for start, segment in self._list_segments(self._pending):
-                if replicas.is_replica(self._ledger.state, peer, start):
-                    held |= segment
-        return held
 
     def _get_rank(self, start: int, peer: bytes) -> float:
         if (peer, start) not in self._ranks:

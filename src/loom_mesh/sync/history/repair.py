@@ -96,7 +96,7 @@ class History:
         self._is_handover_turn = self._has_scan_failed = False
         self._source_offset, self._random = 0, random.Random(transport_key)
         self.responsive_peers: list[bytes] = []  # Without blocks, the registry does not show who is running.
-        self.is_complete = not ledger.first_epoch  # Nothing that this node must hold is known to be missing.
+        self.is_complete = not ledger.state.epoch  # A scan has found all that this node must hold.
         self._queue: deque[Holding] | None = None  # Its first holding is being checked or repaired.
         self._idle_tick_count: int | None = None  # None unless a download is in progress.
         self._repair_epoch = self._share_timeout_count = 0

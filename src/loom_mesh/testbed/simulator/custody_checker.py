@@ -5,9 +5,11 @@ from collections.abc import Callable
 
 from loom_mesh.chain.records import LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
 from loom_mesh.testbed.simulator.host import Host
 
+FINALIZATION_LAG_EPOCHS = 1
 RETURN_NOTICE_EPOCHS = 12  # A leaver learns within this time that another one has restarted and stays.
 
 
@@ -38,10 +40,15 @@ class CustodyChecker:
             self._leavers[host] = host.start_count, state
             self._return_epochs.pop(host, None)
 
-    def check_departure(self, host: Host) -> None:
-        _, state = self._leavers[host]
-        for epochs in self._layout.list_segments(state.epoch):
-            self._check_segment(f"the departure of host {host.index}", host, state, epochs, is_deleted=False)
+    def check_exit(self, host: Host, state: ChainState) -> None:
+        """While a quorum runs, it may still be finalizing the latest epochs. A later exit checks those."""
+        running = (other for other in self._hosts if other.is_running and other is not host)
+        voter_count = sum(state.find_node_id(other.settings.key.transport_key) in state.registry for other in running)
+        announced = self._leavers[host][1]
+        lag_epochs = FINALIZATION_LAG_EPOCHS * (voter_count >= compute_quorum(len(state.registry)))
+        for checked, last_epoch in ((announced, announced.epoch), (state, state.epoch - lag_epochs)):
+            for epochs in self._layout.list_segments(last_epoch):
+                self._check_segment(f"the exit of host {host.index}", host, checked, epochs, is_deleted=False)
 
     def check_deletion(self, host: Host, state: ChainState, first_epoch: int) -> None:
         epochs = range(first_epoch, first_epoch + self._layout.segment_epochs)

@@ -101,7 +101,7 @@ class Monitor:
     def record_departure(self, host: Host) -> None:
         """`host` is about to stop cleanly. No handover reaches a peer that is paused or cut off."""
         if host.adversary is None and all(self.pauses.is_undisturbed(other.name) for other in self._hosts):
-            self.custody.check_departure(host)
+            self.custody.check_exit(host, self.latest_state)
 
     def record_stop(self, host: Host) -> None:
         self.pauses.record_stop(self._scheduler.now, host.name)
