@@ -9,9 +9,9 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
-| A node of 0.2.0 loses credit without a receipt at the upgrade | `chain/test_archived_credit.py` | [Has no proof](bugs/upgrade-drops-open-credit.md) |
+| A node of 0.2.0 loses credit without a receipt at the upgrade | `chain/test_open_credit.py` | [Has no proof](bugs/upgrade-drops-open-credit.md) |
 | An audit misses a forged slice late in an era | `audit/test_audit_replay.py` | [Failed twice](bugs/audit-misses-forged-slice.md) |
-| A migration credits unprovable tasks that were never run | `chain/test_archived_credit.py` | [Would lose other credit](bugs/migration-open-credit.md) |
+| A migration credits unprovable tasks that were never run | `chain/test_open_credit.py` | [Would lose other credit](bugs/migration-open-credit.md) |
 | A stolen secret; denial of service by members | `network/test_invalid_traffic.py`, `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
 | A replay just after a restart | `network/test_invalid_traffic.py` | [Costs a quarter of the votes](bugs/replays-after-restart.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |

@@ -42,5 +42,5 @@ the discarded blocks credited them. A store now keeps every result, at about 120
 **Cost.** Open credit appears in the successor's first blocks instead of its genesis. A member that loses its store, or never runs the successor,
 forfeits its open credit, as it does in a run without a migration: up to five epochs with 16 nodes, and 39 with 4,000.
 
-**Tests.** `tests/chain/test_archived_credit.py`, with an expected failure for unprovable tasks, and `tests/membership/test_late_credit.py`. Three tests had required unproven credit for provable
+**Tests.** `tests/chain/test_open_credit.py`, with an expected failure for unprovable tasks, and `tests/membership/test_late_credit.py`. Three tests had required unproven credit for provable
 tasks. The model in `tests/chain/test_successor.py` now proves them and compares exact totals, and the two others use tasks without a commitment.

@@ -45,4 +45,4 @@ with 4,000 nodes this credit takes hundreds of epochs (calculated). The node's o
 **No bug.** A registry of four keeps a banned node, because a smaller one tolerates no fault. It still votes, so four real nodes survived
 a further crash. `loom steer submit` now says so.
 
-**Tests.** `tests/membership/test_removed_credit.py`, `tests/chain/test_archived_credit.py`. The model in `tests/chain/test_successor.py` now compares the credit of removed keys.
+**Tests.** `tests/membership/test_removed_credit.py`, `tests/chain/test_open_credit.py`. The model in `tests/chain/test_successor.py` now compares the credit of removed keys.

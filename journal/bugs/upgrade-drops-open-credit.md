@@ -33,4 +33,4 @@ protocol 2 could prove it. The archive now takes the nearest later result that c
 - those of a key that `steer remove` bans before it returns, because it gets no chain and so does not know its periods.
 
 **Tests.** `tests/chain/test_upgrade_credit.py` and `tests/membership/test_late_credit.py`. The period without a receipt is a strict expected
-failure, `test_node_that_an_upgrade_deregisters_proves_its_last_tasks_after_their_periods` in `tests/chain/test_archived_credit.py`.
+failure, `test_node_that_an_upgrade_deregisters_proves_its_last_tasks_after_their_periods` in `tests/chain/test_open_credit.py`.

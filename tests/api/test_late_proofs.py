@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.views import CreditsView
-from loom_mesh.chain import archived_credit, transition
+from loom_mesh.chain import result_proofs, transition
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.main import main
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.late_proofs import iterate_late_proofs
+from loom_mesh.membership.proofs import iterate_late_proofs
 from loom_mesh.storage.archive import LATE_PROOFS_KEY
 
 
@@ -43,8 +43,8 @@ def test_interfaces_credit_valid_late_proofs_once(create_stored_chain, start_api
 
 def test_requests_verify_late_proofs_only_once_they_change(create_stored_chain, start_api, monkeypatch):
     chain, proof = finish_chain(create_stored_chain, monkeypatch)
-    url, verify_signature = start_api(chain), Mock(wraps=archived_credit.verify_update_signature)
-    monkeypatch.setattr(archived_credit, "verify_update_signature", verify_signature)
+    url, verify_signature = start_api(chain), Mock(wraps=result_proofs.verify_update_signature)
+    monkeypatch.setattr(result_proofs, "verify_update_signature", verify_signature)
     assert fetch_json(url, "/v1/credits", CreditsView).nodes[0].credit == 0
     chain.archive.write_values({LATE_PROOFS_KEY: [proof]})
     for _ in range(3):

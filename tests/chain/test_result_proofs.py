@@ -2,15 +2,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain import retained_credit
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
-from loom_mesh.chain.records import ResultProof
+from loom_mesh.chain.open_credit import MAX_PRESENT_VISIT_COUNT, VISIT_INTERVAL_EPOCHS, iterate_owned_tasks
+from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.result_proofs import build_proof_message
 from loom_mesh.chain.state import ChainState
-from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
+from loom_mesh.membership.claims import TaskResult
+from loom_mesh.membership.proofs import create_late_proof
 
 
 @pytest.fixture
@@ -25,8 +25,7 @@ def chain(chain):
 
 def create_proof(chain, node_id, epoch, secret=None):
     secret = secret or chain.get_change_hash(epoch, 0)
-    signature = sign_with_update(secret, build_proof_message(chain.genesis.run_id, node_id))
-    return ResultProof(node_id, epoch, 0, derive_update_key(secret), signature)
+    return create_late_proof(hash_public_key(chain.keys[node_id].public_key), epoch, TaskResult(0, secret))
 
 
 def test_proof_credits_its_author_once_for_each_task_up_to_its_epoch(chain):
@@ -42,7 +41,7 @@ def test_proof_needs_the_change_hash_and_membership_in_the_group(chain):
     (node_id, copier, *_), (outsider, *_), *_ = chain.state.assignments[0].groups
     proof = create_proof(chain, node_id, 3)
     invalid_proofs = [
-        replace(proof, node_id=copier),
+        replace(proof, key_hash=chain.state.get_key_hash(copier)),
         replace(proof, epoch=4),
         replace(proof, group=1),
         create_proof(chain, node_id, 3, secret=bytes(32)),
@@ -76,19 +75,36 @@ def test_key_proves_its_tasks_once_after_its_account_has_expired(chain):
     old_id = chain.state.assignments[0].groups[0][0]
     chain.append_block(chain.create_departure(old_id))
     append_blocks(chain, 2 * chain.genesis.config.mesh.era_epochs + EXPIRY_MARGIN_EPOCHS)
-    stale_proof = create_proof(chain, old_id, 3)
-    state = chain.append_block(chain.create_join("newcomer"), stale_proof)
+    state = chain.append_block(chain.create_join("newcomer"))
     assert state.accounts[old_id].identity.name == "newcomer"
-    assert not any(state.credits) and not chain.is_accepted(stale_proof)
     chain.keys.append(chain.keys[old_id])
     chain.keys[old_id] = chain.create_key("newcomer")
     new_id = len(chain.append_block(chain.create_join(old_id)).accounts) - 1
     proof = create_proof(chain, new_id, 3)
+    assert not chain.is_accepted(create_proof(chain, old_id, 3))
     assert not chain.is_accepted(create_proof(chain, new_id, 3, secret=bytes(32)))
-    assert not chain.is_accepted(create_proof(chain, new_id + 1, 3))
     for _ in range(3):
         state = chain.append_block(proof, proof)
         assert state.credits[new_id] == sum(state.credits) == 3
         assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
-    append_blocks(chain, retained_credit.CLAIM_BLOCK_COUNT)
-    assert not chain.state.absentees and min(epoch for _, epoch in chain.state.merged_results) > 100
+    append_blocks(chain, (MAX_PRESENT_VISIT_COUNT + 1) * VISIT_INTERVAL_EPOCHS)
+    assert min(row.first_epoch for row in chain.state.open_tasks) > 100
+
+
+def test_proof_in_the_block_that_reuses_its_node_id_credits_the_expired_account(chain):
+    node_id = chain.state.assignments[0].groups[0][0]
+    chain.append_block(chain.create_departure(node_id))
+    append_blocks(chain, 2 * chain.genesis.config.mesh.era_epochs + EXPIRY_MARGIN_EPOCHS)
+    proof = create_proof(chain, node_id, 3)
+    state = chain.append_block(chain.create_join("newcomer"), proof)
+    assert not any(state.credits) and state.find_expired_account(proof.key_hash).credit == 3
+
+
+def test_leaver_proves_the_task_that_its_removal_block_assigned_after_its_period_has_expired(chain):
+    node_id = chain.state.assignments[0].groups[0][0]
+    state = chain.append_block(chain.create_departure(node_id))
+    last_epoch = state.assignments[-1].epoch
+    assert node_id not in state.registry and state.assignments[-1].find_group(node_id) == 0
+    append_blocks(chain, 200)
+    assert chain.append_block(create_proof(chain, node_id, last_epoch)).credits[node_id] == last_epoch
+    assert not any(iterate_owned_tasks(chain.state, state.get_key_hash(node_id)))

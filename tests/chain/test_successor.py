@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.archived_credit import list_owned_epochs
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
 from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
+from loom_mesh.chain.open_credit import list_owned_epochs
 from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message
@@ -17,12 +17,12 @@ from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
 from loom_mesh.learning.interface import Update
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.late_proofs import iterate_late_proofs
+from loom_mesh.membership.proofs import iterate_late_proofs
 from loom_mesh.migration.successor import inherit_current_run, replace_config
 
 EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished"}
 CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}
-CONVERTED_FIELDS |= {"merged_results", "absentees", "open_tasks"}
+CONVERTED_FIELDS |= {"open_tasks"}
 RESET_FIELDS = {
     "it has ended only the old run": {"upgrade"},
     "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon"},
@@ -35,7 +35,7 @@ RESET_FIELDS = {
     },
     "all nodes restart": {"missed_heartbeats", "attendance_epoch", "attendance_leaders", "failed_leaders"},
     "roles are drawn again": {"assignments", "next_leader", "omitting_leaders", "merger_miss_counts"},
-    "they name epochs that only the old run stores": {"recent", "audits", "restore_points"},
+    "they name epochs that only the old run stores": {"recent", "audits", "restore_points", "proved_tasks"},
     "an invitation is valid in one run": {"used_invitations"},
     "running nodes declare them again": {"pace_declarations"},
 }
@@ -87,7 +87,7 @@ def test_migration_credits_no_task_without_a_proof(create_chain):
     chain = create_chain(4, group_count=1)
     for _ in range(10):
         chain.append_block()
-    chain.state = replace(chain.state, merged_results={})
+    chain.state = replace(chain.state, open_tasks=())
     migrate_chain(chain)
     assert chain.state.credits == (0, 0, 0, 0)
 

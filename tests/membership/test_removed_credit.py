@@ -12,7 +12,7 @@ from loom_mesh.membership.banned_senders import PROOF_WINDOW_EPOCHS, BannedSende
 from loom_mesh.network.messages import Poll, Submission
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
-from tests.chain.test_archived_credit import get_credit
+from tests.chain.test_open_credit import get_credit
 from tests.membership.test_late_credit import crash_hosts, migrate_simulation, start_simulation
 from tests.node.test_status_reporter import submit_change
 

@@ -1,9 +1,9 @@
 import pytest
 
 from loom_mesh.chain import credit
-from loom_mesh.chain.credit import iterate_credited_updates
+from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
-from loom_mesh.chain.records import ResultProof, list_merged_groups
+from loom_mesh.chain.records import LateProof, list_merged_groups
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -77,7 +77,7 @@ def test_mesh_without_faults_needs_no_result_proof():
     simulation = start_mesh({}, node_count=8)
     assert simulation.run_to_epoch(30)
     bodies = [block.entry.body for block in simulation.monitor.chain.values()]
-    assert not any(isinstance(operation, ResultProof) for body in bodies for operation in body)
+    assert not any(isinstance(operation, LateProof) for body in bodies for operation in body)
 
 
 def test_credit_arrives_within_five_epochs_although_leaders_crash(request):

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api.status import describe_activity
-from loom_mesh.chain.credit import get_credit_status, iterate_credited_updates
+from loom_mesh.chain.credit_status import get_credit_status, iterate_credited_updates
 from loom_mesh.chain.records import ChangeTraining, ExpiredAccount, RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message

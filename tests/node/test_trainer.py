@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from loom_mesh.chain.credit import iterate_credited_updates
+from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.node.trainer import Trainer

@@ -5,14 +5,12 @@ whoever signs under that key has therefore run every task of the period. See jou
 """
 
 import math
-from collections.abc import Container, Iterable, Iterator, Mapping
-from typing import Literal
+from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import MAX_PERIOD_EPOCHS, Certificate, Kind, Receipt, Topic
-from loom_mesh.chain.retained_credit import get_retained_tasks
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
@@ -23,7 +21,7 @@ RECEIPTS_PER_BLOCK = 2
 CLAIMS_PER_EPOCH = 16  # A larger group spreads its claims over several epochs.
 RECEIPT_DELAY_EPOCHS = 3  # From the last claim to the block with the receipt.
 MAX_ATTEMPT_COUNT = 5  # Each attempt has other collectors.
-PROOF_ATTEMPT = 2  # From this attempt on, members also submit a `ResultProof`.
+PROOF_ATTEMPT = 2  # From this attempt on, members also submit a `LateProof`.
 MAX_OMITTED_EPOCHS = 8  # A period reaches back over this many epochs whose updates their blocks omitted.
 
 
@@ -49,18 +47,28 @@ def count_credit_delay_epochs(assignment: Assignment) -> int:
     return count_period_epochs(assignment) + claim_epoch_count + RECEIPT_DELAY_EPOCHS
 
 
+def is_expired(period: CreditPeriod, epoch: int) -> bool:
+    return locate_attempt(period, epoch)[0] >= MAX_ATTEMPT_COUNT
+
+
+def list_creditable_epochs(state: ChainState, period: CreditPeriod, node_id: int | None) -> list[int]:
+    """Return the node's uncredited epochs of `period` that no ban in `state` voids."""
+    if node_id is None or node_id not in period.members:
+        return []
+    epochs = select_members(period.epoch_mask ^ period.credited[period.members.index(node_id)], period.epochs)
+    return [epoch for epoch in epochs if state.is_creditable(state.banned.get(node_id), epoch)]
+
+
 def advance_periods(
     state: ChainState, assignment: Assignment, merged_groups: Container[int]
 ) -> tuple[CreditPeriod, ...]:
-    """Add the epoch of `assignment` to the period of each merged group, and delete expired periods.
+    """Add the epoch of `assignment` to the period of each merged group.
 
     A merged sketch proves that its attesters ran the earlier tasks of its residual, so omitted ones earn credit too.
     """
     epoch, era, epoch_count = assignment.epoch, assignment.era, count_period_epochs(assignment)
     periods = state.credit_periods
-    kept = {
-        (item.group, item.first_epoch): item for item in periods if locate_attempt(item, epoch)[0] < MAX_ATTEMPT_COUNT
-    }
+    kept = {(period.group, period.first_epoch): period for period in periods}
     latest = {period.group: period for period in periods}
     for group, start_epoch in enumerate(assignment.residual_start_epochs):
         if group not in merged_groups:
@@ -141,29 +149,6 @@ def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) ->
         )
     )
     return replace(period, key=key, credited=credited) if is_attested else None
-
-
-def iterate_credited_updates(state: ChainState) -> Iterator[tuple[int, int]]:
-    """Yield the epoch and node id of each credited update that `state` still holds."""
-    for period in state.credit_periods:
-        for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
-            for epoch in select_members(epoch_mask, period.epochs):
-                yield epoch, node_id
-    for node_id in range(len(state.accounts)) if state.absentees else ():
-        yield from ((task.epoch, node_id) for task in get_retained_tasks(state, node_id) if task.is_credited)
-
-
-def get_credit_status(state: ChainState, epoch: int, node_id: int) -> Literal["credited", "pending", "overdue"] | None:
-    """It is pending until the first attempt to claim it has ended, and None if `state` does not hold it."""
-    for period in state.credit_periods:
-        if epoch in period.epochs and node_id in period.members:
-            if period.credited[period.members.index(node_id)] >> epoch - period.first_epoch & 1:
-                return "credited"
-            return "pending" if locate_attempt(period, state.epoch)[0] < 1 else "overdue"
-    for task in get_retained_tasks(state, node_id):
-        if task.epoch == epoch:
-            return "credited" if task.is_credited else "overdue"
-    return None
 
 
 def list_attested_periods(parent: ChainState, state: ChainState) -> list[CreditPeriod]:

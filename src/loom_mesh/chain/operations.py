@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.absence import WITNESS_COUNT
-from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt
@@ -35,7 +34,6 @@ from loom_mesh.chain.records import (
     Presence,
     Receipt,
     RemoveKey,
-    ResultProof,
     RevokeInvitation,
     Steering,
     Topic,
@@ -44,17 +42,9 @@ from loom_mesh.chain.records import (
     hash_statement,
 )
 from loom_mesh.chain.registry import RegistryEditor
-from loom_mesh.chain.result_proofs import (
-    add_attested_commitment,
-    add_proved_epochs,
-    list_proved_epochs,
-    mark_credited_tasks,
-    select_proved_tasks,
-    verify_proof,
-)
-from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks
+from loom_mesh.chain.result_proofs import add_attested_commitment, remove_proved_tasks
 from loom_mesh.chain.signing import bind_task, build_operation_message
-from loom_mesh.chain.state import ChainState, CreditPeriod
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
 from loom_mesh.crypto.signatures import FailureCounter, SignatureScheme
 
@@ -66,8 +56,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Attendance: 3,
     Absence: 2 * WITNESS_COUNT,
     Receipt: 16,
-    ResultProof: 64,
-    LateProof: 64,
+    LateProof: 128,
     Equivocation: 4,
     FalseResult: 16,
     Verdict: JURY_SIZE,
@@ -84,7 +73,6 @@ class StateEditor:
         self._state, self._scheme = state, FailureCounter(scheme)
         self._registry = RegistryEditor(genesis, self._scheme, state)
         self._verifier = self._registry.verifier
-        self._periods = {(period.group, period.last_epoch): period for period in state.credit_periods}
         self._audits = state.audits
         self._operation_counts: Counter[type[Operation]] = Counter()
 
@@ -117,8 +105,7 @@ class StateEditor:
         if not has_same_signers(authority, self._state.authority):
             pending.clear()  # Only the retired keys have signed them.
         self._registry.ban_nodes(list_false_accusers(self._audits), "false_accusation")
-        periods = tuple(self._periods.values())
-        state = replace(self._state, credit_periods=periods, audits=self._audits, pending_steering=tuple(pending))
+        state = replace(self._state, audits=self._audits, pending_steering=tuple(pending))
         return self._registry.build_state(state, leader)
 
     def apply_late_proof(self, proof: LateProof) -> bool:
@@ -146,8 +133,6 @@ class StateEditor:
                 return self._registry.absences.apply_absence(operation)
             case Receipt():
                 return self._apply_receipt(operation)
-            case ResultProof():
-                return self._apply_result_proof(operation)
             case LateProof():
                 return self.apply_late_proof(operation)
             case Equivocation():
@@ -189,38 +174,20 @@ class StateEditor:
         return True
 
     def _apply_receipt(self, receipt: Receipt) -> bool:
-        period = self._periods.get((receipt.group, receipt.last_epoch))
+        periods = self._state.credit_periods
+        period = next(
+            (item for item in periods if (item.group, item.last_epoch) == (receipt.group, receipt.last_epoch)), None
+        )
         if period is None or period.claim_epoch > self._state.epoch:
             return False
         if (updated := apply_receipt(self._verifier, period, receipt)) is None:
             return False
-        self._credit_period(updated)
-        return True
-
-    def _apply_result_proof(self, proof: ResultProof) -> bool:
-        if (result := self._state.merged_results.get((proof.group, proof.epoch))) is None:
-            return False
-        periods = [period for period in self._periods.values() if list_proved_epochs(period, proof, result)]
-        node_id, tasks = (
-            proof.node_id,
-            select_proved_tasks(get_retained_tasks(self._state, proof.node_id), proof, result),
+        self._state = replace(
+            self._state, credit_periods=tuple(updated if item is period else item for item in periods)
         )
-        if not ((periods or tasks) and verify_proof(self._verifier.run_id, proof, result)):
-            return False
-        if self._verifier.accounts[node_id].identity != self._state.accounts[node_id].identity:
-            return False  # A Join in this block has taken the node id.
-        for period in periods:
-            self._credit_period(add_proved_epochs(period, proof, result))
-        if tasks:
-            self._state = mark_credited_tasks(self._state, get_key_hash(self._state, node_id), tasks)
-            self._registry.add_credit(node_id, (task.epoch for task in tasks))
-        return True
-
-    def _credit_period(self, updated: CreditPeriod) -> None:
-        period = self._periods[updated.group, updated.last_epoch]
-        self._periods[updated.group, updated.last_epoch] = updated
         for node_id, previous_mask, mask in zip(period.members, period.credited, updated.credited, strict=True):
             self._registry.add_credit(node_id, select_members(mask ^ previous_mask, period.epochs))
+        return True
 
     def _apply_equivocation(self, evidence: Equivocation) -> bool:
         return (

@@ -1,5 +1,6 @@
 """The records that make up the chain. All are encoded as MessagePack arrays, and decoding checks every bound."""
 
+import functools
 from enum import IntEnum
 from typing import Annotated, NamedTuple, TypeAlias
 
@@ -191,28 +192,19 @@ class Receipt(Record, frozen=True, tag=3):
     attestation: Aggregate | None = None
 
 
-class ResultProof(Record, frozen=True, tag=61):
-    """A member opens the commitment of a merged update, and signs under its key; see `chain.result_proofs`."""
-
-    node_id: Index
-    epoch: Index
-    group: Index
-    key: Digest
-    signature: Ed25519Signature
-
-
 class OpenTasks(Record, frozen=True):
-    """The uncredited tasks of one group from `first_epoch` on. Each affects the results of the later ones."""
+    """A row of the table of open credit: tasks of one group, of which each affects the results of the later ones."""
 
-    run_prefix: bytes  # Of the id of the run that assigned them.
+    run_prefix: bytes  # Of the id of the run that assigned them. Empty until that run has ended.
     group: Index
     first_epoch: Index
-    commitments: bytes  # Both are packed tables; see `chain.archived_credit`.
+    commitments: bytes  # This field and the next two are packed tables; see `chain.open_credit`.
     owners: bytes
+    visit_counts: bytes = b""
 
 
 class LateProof(Record, frozen=True, tag=62):
-    """Like a `ResultProof`, for `OpenTasks`."""
+    """A member opens the commitment of a merged update, and signs under its key; see `chain.result_proofs`."""
 
     key_hash: KeyHash
     epoch: Index
@@ -344,7 +336,6 @@ Operation: TypeAlias = (
     QuorumOperation
     | Join
     | Receipt
-    | ResultProof
     | LateProof
     | Equivocation
     | FalseResult
@@ -390,6 +381,7 @@ def build_possession_message(identity: Identity, join_digest: bytes = b"") -> by
     return hash_values("possession", identity) + join_digest
 
 
+@functools.lru_cache(maxsize=2**16)
 def hash_public_key(public_key: bytes) -> bytes:
     return hash_values("public key", public_key)[:KEY_HASH_BYTES]
 

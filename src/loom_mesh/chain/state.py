@@ -236,25 +236,6 @@ class CreditPeriod(Record, frozen=True):
         return self.members[: self.attester_count]
 
 
-class MergedResult(NamedTuple):
-    first_epoch: int  # The first task that affects the update's `change_hash`.
-    commitment: Commitment
-
-
-class RetainedTask(NamedTuple):
-    epoch: int
-    group: int
-    remaining_block_count: int  # Only blocks at which its owner is present count.
-    is_credited: bool = False  # The next such block deletes it then.
-
-
-class Absentee(Record, frozen=True):
-    """A key that has been absent, with its uncredited tasks of expired periods; see `chain.retained_credit`."""
-
-    last_epoch: int  # Its last task before it was removed, or due for eviction.
-    tasks: tuple[RetainedTask, ...] = ()
-
-
 class AuditCase(Record, frozen=True):
     """The merged updates of one group from `first_epoch` to `epoch`. An alarm covers only its `mismatches[0]`."""
 
@@ -319,9 +300,8 @@ class ChainState(Record, frozen=True, dict=True):
     is_finished: bool = False  # No further block follows.
     upgrade: Upgrade | None = None  # The one that has ended the run, which a successor continues.
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
-    merged_results: dict[tuple[int, int], MergedResult] = msgspec.field(default_factory=dict)  # By group and epoch.
-    absentees: dict[bytes, Absentee] = msgspec.field(default_factory=dict)  # By key hash, the earliest absence first.
     open_tasks: tuple[OpenTasks, ...] = ()
+    proved_tasks: tuple[tuple[bytes, int], ...] = ()  # Key hash and epoch of those that the latest block has credited.
 
     @property
     def trained_epoch_count(self) -> int:
@@ -380,6 +360,9 @@ class ChainState(Record, frozen=True, dict=True):
     def is_creditable(self, ban: Ban | None, epoch: int) -> bool:
         """Return whether a task of `epoch` earns credit. A removal proves no fault, so it voids no earlier task."""
         return ban is None or (ban.offence == "removal" and epoch <= ban.epoch)
+
+    def get_key_hash(self, node_id: int) -> bytes:
+        return hash_public_key(self.accounts[node_id].identity.public_key)
 
     def has_public_key(self, public_key: bytes) -> bool:
         return public_key in self._account_index

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.archived_credit import archive_displaced_absentees, archive_open_tasks, void_tasks_of_offenders
 from loom_mesh.chain.assignment import (
     advance_candidates,
     append_assignment,
@@ -16,8 +15,15 @@ from loom_mesh.chain.assignment import (
 from loom_mesh.chain.audit_cases import advance_audits
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import compute_weights_root
-from loom_mesh.chain.credit import advance_periods, is_settled
+from loom_mesh.chain.credit import advance_periods, is_expired, is_settled
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.open_credit import (
+    add_commitments,
+    add_period_tasks,
+    collect_open_tasks,
+    visit_rows,
+    void_tasks_of_offenders,
+)
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Block,
@@ -34,8 +40,6 @@ from loom_mesh.chain.records import (
     hash_public_key,
     list_merged_groups,
 )
-from loom_mesh.chain.result_proofs import advance_results
-from loom_mesh.chain.retained_credit import advance_absentees
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import (
     RECENT_EPOCH_COUNT,
@@ -60,6 +64,13 @@ def hash_body(body: Body) -> bytes:
 
 def hash_manifest(manifest: Manifest) -> bytes:
     return hash_bytes(msgspec.msgpack.encode(manifest))
+
+
+def _expire_periods(parent: ChainState) -> ChainState:
+    """Return the state to which the next block's operations apply. Each credit of theirs then shows in its result."""
+    expired = [period for period in parent.credit_periods if is_expired(period, parent.epoch + 1)]
+    kept = tuple(period for period in parent.credit_periods if not is_expired(period, parent.epoch + 1))
+    return replace(add_period_tasks(parent, expired), credit_periods=kept, proved_tasks=()).inherit_caches(parent)
 
 
 class ChainRules:
@@ -165,7 +176,7 @@ class ChainRules:
 
     def apply_late_proofs(self, state: ChainState, proofs: Iterable[LateProof]) -> tuple[ChainState, list[LateProof]]:
         """Return a finished state with the credit of `proofs`, and those that added any. No block commits to it."""
-        editor = StateEditor(self.genesis, self.scheme, archive_open_tasks(self.genesis.run_id, state))
+        editor = StateEditor(self.genesis, self.scheme, collect_open_tasks(self.genesis.run_id, state))
         accepted = list(filter(editor.apply_late_proof, proofs))
         return editor.build_credit_state(), accepted
 
@@ -182,14 +193,16 @@ class ChainRules:
 
     def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
         block, mesh = content.block, self.genesis.config.mesh
-        state = advance_candidates(parent, self._apply_operations(parent, content.body, block.view))
+        state = advance_candidates(parent, self._apply_operations(_expire_periods(parent), content.body, block.view))
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
         periods = advance_periods(state, merged.assignment, merged_groups)
-        state = replace(state, absentees=advance_absentees(parent, state, periods))
-        state = archive_displaced_absentees(self.genesis.run_id, void_tasks_of_offenders(parent, state))
-        state = replace(state, merged_results=advance_results(state, periods, merged))
+        state = void_tasks_of_offenders(parent, replace(state, credit_periods=periods))
+        state = add_commitments(
+            state, merged.assignment, {group: item for group, item in enumerate(commitments) if item}
+        )
+        state = visit_rows(state)
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(
@@ -203,7 +216,6 @@ class ChainRules:
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             omitting_leaders=record_omissions(parent, block.view, merged_groups),
             merger_miss_counts=count_merger_misses(parent, content.manifest),
-            credit_periods=periods,
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
         )

@@ -1,8 +1,8 @@
 """Selects the messages of a banned node that are still handled: those that prove open credit after a removal."""
 
-from loom_mesh.chain.archived_credit import iterate_owned_tasks
-from loom_mesh.chain.records import LateProof, ResultProof
-from loom_mesh.chain.retained_credit import get_key_hash, get_retained_tasks, list_creditable_epochs
+from loom_mesh.chain.credit import list_creditable_epochs
+from loom_mesh.chain.open_credit import iterate_owned_tasks
+from loom_mesh.chain.records import LateProof
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.messages import ChunkMessage, Claim, LateProofReport, Poll, PollReply, Submission
 
@@ -13,15 +13,14 @@ PROOF_WINDOW_EPOCHS = 128
 def _has_open_credit(state: ChainState, node_id: int) -> bool:
     return state.is_creditable(state.banned[node_id], 0) and (
         any(list_creditable_epochs(state, period, node_id) for period in state.credit_periods)
-        or any(not task.is_credited for task in get_retained_tasks(state, node_id))
-        or any(iterate_owned_tasks(state, get_key_hash(state, node_id)))
+        or any(iterate_owned_tasks(state, state.get_key_hash(node_id)))
     )
 
 
 def _is_needed_for_proof(message: object) -> bool:
     """A prover must follow the chain, which names its open tasks and the next leaders."""
     if isinstance(message, Submission):
-        return isinstance(message.operation, ResultProof | LateProof)
+        return isinstance(message.operation, LateProof)
     return isinstance(message, Poll | PollReply | ChunkMessage | Claim | LateProofReport)
 
 

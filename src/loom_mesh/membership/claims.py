@@ -13,7 +13,6 @@ from loom_mesh.chain.credit import (
     count_claim_epochs,
     derive_period_secret,
     get_period_topic,
-    hash_period_results,
     locate_attempt,
 )
 from loom_mesh.chain.reachability import is_public
@@ -30,17 +29,6 @@ COLLECTOR_COUNT = 2
 class TaskResult(NamedTuple):
     group: int
     change_hash: bytes
-
-
-def iterate_proof_secrets(results: Mapping[int, TaskResult], first_epoch: int, epoch: int) -> Iterator[bytes]:
-    """Yield the change hash of `epoch`, then the secret of the period from `first_epoch` to `epoch`.
-
-    An inherited open task can have a commitment to either.
-    """
-    yield results[epoch].change_hash
-    epochs = range(first_epoch, epoch + 1)
-    if all(item in results for item in epochs):
-        yield hash_period_results({item: results[item].change_hash for item in epochs}, epochs)
 
 
 @dataclass

@@ -1,20 +1,14 @@
-"""Proves this node's archived tasks. No block follows a finished run, so its nodes store and exchange the proofs."""
+"""No block follows a finished run, so its nodes store and exchange the proofs of its open tasks."""
 
 import random
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from loom_mesh.chain.archived_credit import (
-    build_late_proof_message,
-    count_registered_owners,
-    iterate_owned_tasks,
-    opens_archived_task,
-)
+from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import derive_update_key, sign_with_update
-from loom_mesh.membership.claims import TaskResult, iterate_proof_secrets
+from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import LATE_DIGEST_BYTES, MAX_REPORTED_PROOF_COUNT, LateProofReport
@@ -25,46 +19,16 @@ from loom_mesh.storage.archive import LATE_PROOFS_KEY
 
 MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 1.0, 30.0  # Between rounds. It doubles while no new proof arrives.
 
-MAX_MIGRATED_RECORD_COUNT = 256  # The open periods of 64 groups span fewer archived records.
-
-ResultsByRun = Mapping[bytes, Mapping[int, TaskResult]]  # By run id and epoch.
-
 
 @dataclass(frozen=True)
 class LateCreditChanged(Effect):
     state: ChainState  # The finished one, with the credit of all known proofs.
 
 
-def list_archived_epochs(local: LocalState, state: ChainState) -> set[int]:
-    """Return the epochs of the current run in which this node has an archived task."""
+def list_open_epochs(local: LocalState, state: ChainState) -> set[int]:
+    """Return the epochs of the current run in which this node has an open task, after `collect_open_tasks`."""
     owned = iterate_owned_tasks(state, hash_public_key(local.key.public_key))
-    return {epoch for tasks, epochs in owned if local.run_id.startswith(tasks.run_prefix) for epoch in epochs}
-
-
-def estimate_late_prover_count(state: ChainState) -> int:
-    """After a migration, every member of the old run has a proof."""
-    return count_registered_owners(state, state.open_tasks[-MAX_MIGRATED_RECORD_COUNT:])
-
-
-def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
-    signature = sign_with_update(result.change_hash, build_late_proof_message(key_hash))
-    return LateProof(key_hash, epoch, result.group, derive_update_key(result.change_hash), signature)
-
-
-def iterate_late_proofs(state: ChainState, public_key: bytes, results: ResultsByRun) -> Iterator[LateProof]:
-    """Yield the proof of the latest result in each of the key's archived records."""
-    key_hash, results = hash_public_key(public_key), {key[:RUN_PREFIX_BYTES]: item for key, item in results.items()}
-    for tasks, epochs in iterate_owned_tasks(state, key_hash):
-        run_results = results.get(tasks.run_prefix, {})
-        proofs = (
-            create_late_proof(key_hash, epoch, TaskResult(run_results[epoch].group, secret))
-            for epoch in filter(run_results.__contains__, reversed(epochs))
-            for secret in iterate_proof_secrets(run_results, tasks.first_epoch, epoch)
-        )
-        for proof in proofs:
-            if opens_archived_task(proof, tasks):
-                yield proof
-                break
+    return {epoch for tasks, epochs in owned if local.run_id[:RUN_PREFIX_BYTES] == tasks.run_prefix for epoch in epochs}
 
 
 class LateProofExchange:

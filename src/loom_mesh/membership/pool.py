@@ -25,11 +25,9 @@ from loom_mesh.chain.records import (
     PaceDeclaration,
     Presence,
     Receipt,
-    ResultProof,
     Steering,
 )
 from loom_mesh.chain.registry import list_leaving_nodes, verify_departure
-from loom_mesh.chain.result_proofs import list_proved_epochs
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -46,8 +44,7 @@ _KIND_RANKS: dict[type, int] = {
     Absence: 2,
     Steering: 3,
     Receipt: 4,
-    ResultProof: 6,
-    LateProof: 7,
+    LateProof: 6,
 }
 _DEFAULT_RANK = 5
 
@@ -114,9 +111,6 @@ def _get_order(state: ChainState, operation: Operation) -> int:
         return state.accounts[operation.node_id].presence_epoch
     if isinstance(operation, Absence):
         return -operation.epoch
-    if isinstance(operation, ResultProof) and (result := state.merged_results.get((operation.group, operation.epoch))):
-        periods = (period for period in state.credit_periods if list_proved_epochs(period, operation, result))
-        return min((period.claim_epoch for period in periods), default=0)  # That period expires first.
     if isinstance(operation, Attendance):
         if can_count_misses(state, operation):
             return -operation.epoch

@@ -2,16 +2,60 @@
 
 from collections.abc import Iterator, Mapping
 
-from msgspec.structs import replace
-
-from loom_mesh.chain.credit import PROOF_ATTEMPT, locate_attempt
-from loom_mesh.chain.records import ResultProof
-from loom_mesh.chain.result_proofs import build_proof_message, opens_commitment
-from loom_mesh.chain.retained_credit import get_retained_tasks, list_uncredited_epochs
+from loom_mesh.chain.credit import PROOF_ATTEMPT, hash_period_results, list_creditable_epochs, locate_attempt
+from loom_mesh.chain.open_credit import (
+    CURRENT_RUN,
+    count_registered_owners,
+    get_window,
+    iterate_owned_tasks,
+    list_owned_epochs,
+    read_commitments,
+)
+from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
+from loom_mesh.chain.result_proofs import build_late_proof_message, opens_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.overlay.local_state import LocalState
+
+MAX_MIGRATED_ROW_COUNT = 256  # The open periods of 64 groups span fewer rows.
+
+ResultsByRun = Mapping[bytes, Mapping[int, TaskResult]]  # By run id and epoch.
+
+
+def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
+    signature = sign_with_update(result.change_hash, build_late_proof_message(key_hash))
+    return LateProof(key_hash, epoch, result.group, derive_update_key(result.change_hash), signature)
+
+
+def _iterate_secrets(results: Mapping[int, TaskResult], row: OpenTasks, epoch: int) -> Iterator[bytes]:
+    """An inherited row can commit to the secret of a whole period instead of a change hash."""
+    yield results[epoch].change_hash
+    epochs = range(row.first_epoch, epoch + 1)
+    if row.run_prefix != CURRENT_RUN and all(item in results for item in epochs):
+        yield hash_period_results({item: results[item].change_hash for item in epochs}, epochs)
+
+
+def _prove_tasks(
+    key_hash: bytes, row: OpenTasks, epochs: list[int], results: Mapping[int, TaskResult]
+) -> LateProof | None:
+    """Return the proof that covers most of `epochs`. It opens no commitment that `row` keeps only for other tasks."""
+    commitments = read_commitments(row)
+    proving_epochs = {next((later for later in commitments if later >= epoch), -1) for epoch in epochs}
+    proofs = (
+        create_late_proof(key_hash, epoch, TaskResult(row.group, secret))
+        for epoch in sorted(proving_epochs & results.keys(), reverse=True)
+        for secret in _iterate_secrets(results, row, epoch)
+    )
+    return next((proof for proof in proofs if opens_commitment(proof, row)), None)
+
+
+def iterate_late_proofs(state: ChainState, public_key: bytes, results: ResultsByRun) -> Iterator[LateProof]:
+    """Yield one proof for each row of an ended run in which the key has tasks."""
+    key_hash, results = hash_public_key(public_key), {key[:RUN_PREFIX_BYTES]: item for key, item in results.items()}
+    for row, epochs in iterate_owned_tasks(state, key_hash):
+        if proof := _prove_tasks(key_hash, row, epochs, results.get(row.run_prefix, {})):
+            yield proof
 
 
 def _list_uncredited_results(local: LocalState, results: Mapping[int, TaskResult]) -> dict[int, CreditPeriod]:
@@ -19,29 +63,31 @@ def _list_uncredited_results(local: LocalState, results: Mapping[int, TaskResult
     return {
         epoch: period
         for period in local.state.credit_periods
-        for epoch in list_uncredited_epochs(period, local.node_id)
+        for epoch in list_creditable_epochs(local.state, period, local.node_id)
         if epoch in results and results[epoch].group == period.group
     }
 
 
-def iterate_due_proofs(local: LocalState, results: Mapping[int, TaskResult], is_leaving: bool) -> Iterator[ResultProof]:
-    """Yield the fewest proofs that cover the overdue results. Each opens the latest commitment that it can."""
-    state, node_id = local.state, local.node_id
-    due_tasks = {
-        (period.group, epoch)
+def iterate_due_proofs(local: LocalState, results: Mapping[int, TaskResult], is_leaving: bool) -> Iterator[LateProof]:
+    """Yield one proof for each row of the current run that can prove an overdue result."""
+    state, key_hash = local.state, hash_public_key(local.key.public_key)
+    due_groups = {
+        epoch: period.group
         for epoch, period in _list_uncredited_results(local, results).items()
         if is_leaving or locate_attempt(period, state.epoch)[0] >= PROOF_ATTEMPT
     }
-    due_tasks |= {(task.group, task.epoch) for task in get_retained_tasks(state, node_id) if not task.is_credited}
-    for epoch, (group, _) in sorted(results.items(), reverse=True):
-        merged = state.merged_results.get((group, epoch))
-        if node_id is None or merged is None:
-            continue
-        if covered := {task for task in due_tasks if (group, merged.first_epoch) <= task <= (group, epoch)}:
-            secret = results[epoch].change_hash
-            if opens_commitment(proof := ResultProof(node_id, epoch, group, derive_update_key(secret), b""), merged):
-                due_tasks -= covered
-                yield replace(proof, signature=sign_with_update(secret, build_proof_message(local.run_id, node_id)))
+    for row in state.open_tasks:
+        if row.run_prefix == CURRENT_RUN and (key_hash in row.owners or row.group in due_groups.values()):
+            epochs = [epoch for epoch, group in due_groups.items() if group == row.group and epoch in get_window(row)]
+            if proof := _prove_tasks(key_hash, row, epochs + list_owned_epochs(row, key_hash), results):
+                yield proof
+
+
+def list_needed_epochs(state: ChainState, public_key: bytes, run_id: bytes) -> set[int]:
+    """Return the epochs of that run whose results can prove an open task of the key."""
+    owned = iterate_owned_tasks(state, hash_public_key(public_key))
+    rows = (row for row, _ in owned if row.run_prefix == run_id[:RUN_PREFIX_BYTES])
+    return {epoch for row in rows for epoch in range(row.first_epoch, max(read_commitments(row)) + 1)}
 
 
 def estimate_prover_count(state: ChainState) -> int:
@@ -54,6 +100,12 @@ def estimate_prover_count(state: ChainState) -> int:
         if not (period.key or epoch_mask or node_id in state.removal_epochs)
     }
     return len(members) + sum(state.epoch - epoch < RECENT_EPOCH_COUNT for epoch in state.removal_epochs.values())
+
+
+def estimate_late_prover_count(state: ChainState) -> int:
+    """After a migration, every member of the old run has a proof."""
+    inherited_rows = [row for row in state.open_tasks if row.run_prefix != CURRENT_RUN]
+    return count_registered_owners(state, inherited_rows[-MAX_MIGRATED_ROW_COUNT:])
 
 
 def has_pending_credit(local: LocalState, results: Mapping[int, TaskResult]) -> bool:

@@ -6,10 +6,10 @@ and sends nothing in return. See journal/bugs/removal-drops-open-credit.md.
 
 from collections.abc import Iterable
 
-from loom_mesh.chain.archived_credit import remove_proved_tasks
 from loom_mesh.chain.records import LateProof, hash_public_key
+from loom_mesh.chain.result_proofs import remove_proved_tasks
 from loom_mesh.chain.state import ChainState
-from loom_mesh.membership.late_proofs import ResultsByRun, create_late_proof
+from loom_mesh.membership.proofs import ResultsByRun, create_late_proof
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import MAX_REPORTED_PROOF_COUNT, LateProofReport

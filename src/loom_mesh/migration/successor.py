@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.archived_credit import archive_open_tasks
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
+from loom_mesh.chain.open_credit import collect_open_tasks
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, ExpiredAccount, Identity, Upgrade, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
@@ -77,7 +77,7 @@ def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
         state.assignments[0].first_sequence_index,
         state.merged_token_count,
         state.is_finished and not state.upgrade,
-        archive_open_tasks(genesis.run_id, state).open_tasks,
+        collect_open_tasks(genesis.run_id, state).open_tasks,
     )
     predecessor = Predecessor(
         genesis.run_id,

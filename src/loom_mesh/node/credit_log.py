@@ -2,7 +2,8 @@
 
 import math
 
-from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, get_credit_status, iterate_credited_updates
+from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS
+from loom_mesh.chain.credit_status import get_credit_status, iterate_credited_updates
 from loom_mesh.chain.records import Commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, MergedEpoch
 

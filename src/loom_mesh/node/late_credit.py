@@ -1,7 +1,8 @@
 """Proves tasks whose credit is still open: those of retired runs, of a finished run, and of removed keys."""
 
 from loom_mesh.chain.records import Operation
-from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange, ResultsByRun, iterate_late_proofs
+from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange
+from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import LateProofReport

@@ -6,10 +6,9 @@ import functools
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.archived_credit import iterate_owned_tasks
-from loom_mesh.chain.records import hash_public_key
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.machine import MembershipLog
+from loom_mesh.membership.proofs import list_needed_epochs
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.overlay.local_state import LocalState
@@ -31,9 +30,8 @@ def _get_result_key(epoch: int) -> str:
 
 
 def read_retired_results(local: LocalState, run_id: bytes, archive: Archive) -> dict[int, TaskResult]:
-    """Return the results of the retired run `run_id`, with those of this node's archived tasks that its log dropped."""
-    owned = iterate_owned_tasks(local.state, hash_public_key(local.key.public_key))
-    open_epochs = (epoch for tasks, epochs in owned if run_id.startswith(tasks.run_prefix) for epoch in epochs)
+    """Return the results of the retired run `run_id`, with those of this node's open tasks that its log dropped."""
+    open_epochs = list_needed_epochs(local.state, local.key.public_key, run_id)
     results = {epoch: archive.read_value(_get_result_key(epoch), TaskResult) for epoch in open_epochs}
     return {epoch: result for epoch, result in results.items() if result} | read_membership_log(archive).results
 

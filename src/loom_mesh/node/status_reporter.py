@@ -7,7 +7,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.learning.interface import Update
-from loom_mesh.membership.late_proofs import list_archived_epochs
+from loom_mesh.membership.late_proofs import list_open_epochs
 from loom_mesh.membership.registration import explain_refused_admission
 from loom_mesh.network.interface import Transport
 from loom_mesh.node.credit_log import CreditLog
@@ -55,9 +55,7 @@ class StatusReporter:
         self._credit_log.record_result(epoch, create_commitment(update) if update else None)
 
     def record_credit(self, state: ChainState) -> None:
-        self._late_epochs |= list_archived_epochs(self.local, self._credit_state) - list_archived_epochs(
-            self.local, state
-        )
+        self._late_epochs |= list_open_epochs(self.local, self._credit_state) - list_open_epochs(self.local, state)
         self._credit_state = state
 
     def record_storage_error(self, error: Exception) -> None:

@@ -6,7 +6,8 @@ import statistics
 from collections.abc import Sequence
 from typing import Any, TypeAlias
 
-from loom_mesh.chain.credit import count_credit_delay_epochs, iterate_credited_updates
+from loom_mesh.chain.credit import count_credit_delay_epochs
+from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.testbed.checker.credit import compute_credit_rates

@@ -7,7 +7,8 @@ from collections import Counter, defaultdict
 import numpy as np
 from msgspec import Struct
 
-from loom_mesh.chain.credit import count_credit_delay_epochs, iterate_credited_updates
+from loom_mesh.chain.credit import count_credit_delay_epochs
+from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.testbed.checker.credit import CreditRates, compute_credit_rates

@@ -7,16 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api.client import MAX_STATE_BYTES
-from loom_mesh.chain import retained_credit
 from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.archived_credit import archive_open_tasks, iterate_owned_tasks
-from loom_mesh.chain.records import Equivocation, Kind, RemoveKey, Topic, hash_public_key
+from loom_mesh.chain.credit import hash_period_results
+from loom_mesh.chain.open_credit import add_commitments, collect_open_tasks, iterate_owned_tasks
+from loom_mesh.chain.records import Equivocation, Identity, Kind, RemoveKey, Topic, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.chain.state import Absentee, Ban, ChainState, MergedResult, RetainedTask
-from loom_mesh.learning.window import find_change_start
+from loom_mesh.chain.state import Ban, ChainState, CreditPeriod
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.late_proofs import create_late_proof, iterate_late_proofs
+from loom_mesh.membership.proofs import create_late_proof, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import MAX_REPORTS_PER_SECOND, ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.effects import Outbox
@@ -57,17 +56,61 @@ def finish_chain(chain):
     return chain.state
 
 
-def test_later_absentees_do_not_displace_open_credit(create_chain, monkeypatch):
-    monkeypatch.setattr(retained_credit, "MIN_ABSENTEE_LIMIT", 0)
-    chain, public_key, results = start_chain(create_chain, era_epochs=4)
+def test_later_absentees_do_not_displace_open_credit(create_chain):
+    chain, public_key, _ = start_chain(create_chain, era_epochs=4)
     for index in range(7):
         append_blocks(chain, 8 + EXPIRY_MARGIN_EPOCHS)
         assert chain.append_block(chain.create_join(f"visitor{index}")).registry[0] == 0
         chain.keys[0] = chain.create_key(f"visitor{index}")
         append_blocks(chain, 3)
         chain.append_block(chain.create_departure(0))
-    assert len(chain.state.absentees) == 6 and hash_public_key(public_key) not in chain.state.absentees
+    proof = create_last_proof(chain, public_key)
+    for _ in range(2):
+        assert get_credit(chain.append_block(proof, proof), public_key) == TASK_COUNT
+
+
+@pytest.mark.parametrize("behavior", ["copies", "copies between absences", "has stopped"])
+def test_member_without_results_does_not_grow_the_table(create_chain, behavior):
+    """A registry of four evicts nobody. No member proves anything, so the others copy."""
+    chain, sizes = create_chain(4, group_count=1), []
+    chain.append_block()
+    for epoch in range(1000):
+        is_absent = behavior == "has stopped" or (behavior == "copies between absences" and epoch % 11 < 7)
+        state = chain.append_block(chain.create_attendance(absent=[0] * is_absent))
+        sizes.append(len(msgspec.msgpack.encode(state.open_tasks)))
+    assert max(sizes[500:]) < 1.2 * max(sizes[:500]) and len(state.open_tasks) <= 6
+
+
+def test_tasks_expire_only_after_48_blocks_at_which_their_owner_is_present(create_chain):
+    chain, public_key, _ = start_chain(create_chain, era_epochs=4)
+    append_blocks(chain, 100)
+    proof = create_last_proof(chain, public_key)
+    chain.append_block(chain.create_presence(0))
+    append_blocks(chain, 47)
+    assert chain.is_accepted(proof)
+    append_blocks(chain, 17)
+    assert not chain.is_accepted(proof)
+
+
+def test_inherited_tasks_do_not_expire(create_chain):
+    chain, public_key, results = start_chain(create_chain)
+    migrate_chain(chain)
+    chain.get_change_hash = lambda epoch, group: b"%32d" % epoch
+    append_blocks(chain, 200)
     assert_proof_credits_once(chain, public_key, results)
+
+
+def test_inherited_task_is_provable_with_the_secret_of_its_period(create_chain):
+    """A run of release 0.2.0 has such commitments."""
+    chain = create_chain(6, group_count=1)
+    change_hashes = {epoch: chain.get_change_hash(epoch, 0) for epoch in range(1, TASK_COUNT + 1)}
+    chain.get_change_hash = lambda epoch, group: hash_period_results(change_hashes, range(1, epoch + 1))
+    use_provable_commitments(chain)
+    append_blocks(chain, TASK_COUNT)
+    results = {chain.genesis.run_id: {epoch: TaskResult(0, item) for epoch, item in change_hashes.items()}}
+    migrate_chain(chain)
+    chain.create_commitment = lambda epoch, group: bytes(8)
+    assert_proof_credits_once(chain, chain.keys[0].public_key, results)
 
 
 @pytest.mark.parametrize("migration_count", [1, 2])
@@ -89,7 +132,7 @@ def test_member_proves_its_open_tasks_once_after_a_migration(create_chain):
 
 def test_migration_credits_no_unprovable_task_after_an_unnoticed_crash(create_chain):
     chain, _, _ = start_chain(create_chain)
-    chain.state = replace(chain.state, merged_results={})  # No commitment has reached the chain.
+    chain.state = replace(chain.state, open_tasks=())  # No commitment has reached the chain.
     migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.
     credit = get_credit(chain.state, chain.keys[1].public_key)
     assert credit <= TASK_COUNT
@@ -175,20 +218,19 @@ def test_late_proof_needs_the_change_hash_and_an_unbanned_owner(create_chain):
 
 def test_archive_of_the_largest_run_fits_a_client(chain):
     """In each of 50,000 epochs, 14 of 4,000 nodes crash for good with 32 open tasks. This samples 256 epochs."""
-    state, epochs = replace(chain.state, epoch=2000, credit_periods=()), range(1000, 1256)
-    results = {
-        (group, epoch): MergedResult(find_change_start(epoch, group, 1), bytes(range(8)))
-        for group in range(64)
-        for epoch in range(epochs.start, epochs.stop + 32)
-    }
-    for epoch in epochs:
-        absentees = {
-            hash_public_key(b"%d" % index): Absentee(
-                0, tuple(RetainedTask(epoch + i, index % 64, 1) for i in range(32))
-            )
-            for index in range(14 * epoch, 14 * epoch + 14)
-        }
-        state = archive_open_tasks(chain.genesis.run_id, replace(state, absentees=absentees, merged_results=results))
+    first, epochs = replace(chain.state.assignments[0], residual_start_epochs=(1,) * 64), range(1000, 1256)
+    accounts = [
+        replace(chain.state.accounts[0], identity=Identity(b"%d" % index, b"", ""))
+        for index in range(14 * epochs.start, 14 * epochs.stop)
+    ]
+    periods = []
+    for node_id in range(len(accounts)):
+        epoch = epochs[node_id // 14]
+        periods.append(CreditPeriod(node_id % 64, epoch, epoch + 31, epoch + 31, (node_id,), 1, 1, (0,)))
+    state = replace(chain.state, epoch=2000, accounts=tuple(accounts), credit_periods=tuple(periods))
+    for epoch in range(epochs.start, epochs.stop + 32):
+        state = add_commitments(state, replace(first, epoch=epoch), dict.fromkeys(range(64), bytes(range(8))))
+    state = collect_open_tasks(chain.genesis.run_id, state)
     assert sum(len(epochs) for _, epochs in iterate_owned_tasks(state, hash_public_key(b"14000"))) == 32
     assert len(msgspec.msgpack.encode(state.open_tasks)) * 50_000 / len(epochs) < MAX_STATE_BYTES / 5
 
