@@ -11,6 +11,7 @@ from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining, Upgrade
 from loom_mesh.membership import machine
 from loom_mesh.migration.successor import inherit_current_run
+from loom_mesh.node.membership_store import MembershipStore
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -29,8 +30,12 @@ def crash_hosts(simulation, hosts):
     assert simulation.run_to_epoch(10)
     for host in hosts:
         simulation.stop_process(host)
-    events = [event for event in simulation.monitor.records.events if event.name == "task_finished"]
-    return [sum(event.host_index == host.index for event in events) for host in hosts]
+    return [count_tasks(simulation, host) for host in hosts]
+
+
+def count_tasks(simulation, host):
+    events = simulation.monitor.records.events
+    return sum(event.name == "task_finished" and event.host_index == host.index for event in events)
 
 
 def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, late_proofs=(), last_state=None):
@@ -171,7 +176,10 @@ def test_all_nodes_serve_the_late_proofs_of_a_retired_run_that_its_successor_inh
 def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(monkeypatch, is_migrated):
     simulation = Simulation(create_small_config({"group_count": 1, "era_epochs": 8}, node_count=6))
     assert simulation.run_to_epoch(10)
-    (owner := simulation.hosts[-1]).disk.is_full = True
+    core = (owner := simulation.hosts[-1]).process.core
+    # On a full disk, it finalizes no block, and so finishes only the tasks that it already has.
+    assert simulation.run_until(lambda: max(core.membership.results) < core.tip.state.assignments[-1].epoch)
+    owner.disk.is_full = True
     assert simulation.run_to_epoch(14)
     archive = owner.process.core.archive
     (task_count,) = crash_hosts(simulation, [owner])
@@ -183,6 +191,41 @@ def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(m
     if is_migrated:
         simulation = migrate_simulation(monkeypatch, simulation)
     assert simulation.run_until(lambda: simulation.get_credit(owner) == task_count, 600)
+
+
+@pytest.mark.parametrize("final_epoch", [14, None])
+def test_node_that_is_killed_before_its_next_transaction_keeps_the_credit_of_its_last_task(monkeypatch, final_epoch):
+    simulation = start_simulation(final_epoch)
+    assert simulation.run_to_epoch(10)
+    core, task_count = (owner := simulation.hosts[-1]).process.core, count_tasks(simulation, owner)
+    with monkeypatch.context() as patch:
+        patch.setattr(MembershipStore, "write_log", lambda store, log: None)
+        assert simulation.run_until(lambda: count_tasks(simulation, owner) > task_count)
+    (task_count,) = crash_hosts(simulation, [owner])
+    assert max(core.archive.read_value("membership_log", machine.MembershipLog).results) < task_count
+    if not final_epoch:
+        submit_change(simulation, ChangeTraining(is_paused=True))  # The owner earns no further credit.
+    assert simulation.run_until(lambda: (state := simulation.monitor.latest_state).is_finished or state.epoch > 40)
+    simulation.start_process(owner)
+    assert simulation.run_until(lambda: read_credit(simulation.hosts[0], owner) == task_count, 300)
+
+
+@pytest.mark.parametrize("remaining_count", [5, 1, 0])
+def test_leaver_of_a_finished_run_hands_over_its_late_credit(remaining_count):
+    simulation = start_simulation(final_epoch=14)
+    *others, owner = simulation.hosts
+    (task_count,) = crash_hosts(simulation, [owner])
+    assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in others))
+    simulation.start_process(owner)
+    assert simulation.run_until(lambda: owner.process.core.get_status().credit == task_count, 300)
+    for host in others[remaining_count:]:
+        simulation.stop_process(host)
+    assert all(read_credit(host, owner) < task_count for host in others[:remaining_count])
+    (core := owner.process.core).request_deregistration()
+    assert simulation.run_until(lambda: core.membership.has_left, 300)
+    simulation.stop_process(owner)
+    assert sum(read_credit(host, owner) == task_count for host in others[:remaining_count]) >= min(3, remaining_count)
+    assert any(event.name == "late_proofs_kept" for event in simulation.monitor.records.events) == (not remaining_count)
 
 
 @pytest.mark.parametrize("period_epochs", [1, 12])

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, hash_public_key
@@ -18,11 +18,25 @@ from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import LATE_PROOFS_KEY
 
 MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 1.0, 30.0  # Between rounds. It doubles while no new proof arrives.
+HANDOVER_HOLDER_COUNT = 3
+HANDOVER_PEER_COUNT = 8  # Asked in each round.
+HANDOVER_ROUND_HOPS = 8
+MAX_SILENT_ROUND_COUNT = 8
+MAX_HANDOVER_ROUND_COUNT = 64  # A hostile peer can keep reporting another digest.
 
 
 @dataclass(frozen=True)
 class LateCreditChanged(Effect):
     state: ChainState  # The finished one, with the credit of all known proofs.
+
+
+@dataclass
+class _Handover:
+    on_done: Callable[[], None]
+    holders: set[bytes] = field(default_factory=set)  # The transport keys of remaining peers with an equal digest.
+    leavers: set[bytes] = field(default_factory=set)
+    round_count: int = 0
+    last_round: int = MAX_SILENT_ROUND_COUNT
 
 
 def list_open_epochs(local: LocalState, state: ChainState) -> set[int]:
@@ -42,6 +56,8 @@ class LateProofExchange:
         self._proofs: list[LateProof] = []
         self._state = local.rules.apply_late_proofs(local.state, ())[0]  # With the credit of `_proofs`.
         self._digest = self._hash_credit()
+        self._is_leaving = False
+        self._handover: _Handover | None = None
 
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
         if self._state.open_tasks:
@@ -49,10 +65,27 @@ class LateProofExchange:
             self.add_proofs([*stored_proofs, *iterate_late_proofs(self._state, self._local.key.public_key, results)])
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
 
+    def start_handover(self, on_done: Callable[[], None]) -> None:
+        """Call `on_done` once remaining peers have stored every proof of this node, or no further peer answers."""
+        if not self._proofs:
+            on_done()
+        elif not self._is_leaving:
+            self._is_leaving, self._handover = True, _Handover(on_done)
+            self._continue_handover()
+
     def handle_report(self, peer: Peer, report: LateProofReport) -> None:
         self.add_proofs(report.proofs)
-        if report.digest != self._digest and report.remaining_reply_count:
-            self._send_report(peer, self._select_proofs(), report.remaining_reply_count - 1)
+        is_equal = report.digest == self._digest
+        if report.remaining_reply_count and (report.is_leaving or not is_equal):
+            self._send_report(peer, () if is_equal else self._select_proofs(), report.remaining_reply_count - 1)
+        if handover := self._handover:
+            handover.holders.discard(peer.transport_key)
+            if is_equal:
+                (handover.leavers if report.is_leaving else handover.holders).add(peer.transport_key)
+            else:
+                handover.last_round = min(MAX_HANDOVER_ROUND_COUNT, handover.round_count + MAX_SILENT_ROUND_COUNT)
+            if len(handover.holders) >= HANDOVER_HOLDER_COUNT or not self._list_unconfirmed_peers(handover):
+                self._end_handover(handover)
 
     def add_proofs(self, proofs: Sequence[LateProof]) -> None:
         state, accepted = self._local.rules.apply_late_proofs(self._state, proofs)
@@ -77,11 +110,39 @@ class LateProofExchange:
         """Most members may have stopped since the end, so the most recently learned contacts are asked too."""
         self._timers.schedule("round", self._interval_seconds, self._start_round)
         self._interval_seconds = min(MAX_INTERVAL_SECONDS, 2 * self._interval_seconds)
-        local, contacts = self._local, list(map(Peer, self._list_contacts()))
-        relays = [local.get_peer(node) for node in self._state.assignments[-1].relays if node != local.node_id]
+        relays, contacts = self._list_relays(), list(map(Peer, self._list_contacts()))
         for peer in dict.fromkeys(self._random.choice(peers) for peers in (relays, contacts[:4]) if peers):
             self._send_report(peer, (), remaining_reply_count=2)
 
+    def _list_relays(self) -> list[Peer]:
+        local = self._local
+        return [local.get_peer(node) for node in self._state.assignments[-1].relays if node != local.node_id]
+
+    def _list_unconfirmed_peers(self, handover: _Handover) -> list[Peer]:
+        """The most recently learned contacts come first."""
+        peers = {peer.transport_key: peer for peer in (*map(Peer, self._list_contacts()), *self._list_relays())}
+        return [peer for key, peer in peers.items() if key not in handover.holders and key not in handover.leavers]
+
+    def _continue_handover(self) -> None:
+        if (handover := self._handover) is None:
+            return
+        if handover.round_count >= handover.last_round or not (peers := self._list_unconfirmed_peers(handover)):
+            self._end_handover(handover)
+            return
+        handover.round_count += 1
+        recent, others = peers[: HANDOVER_PEER_COUNT // 2], peers[HANDOVER_PEER_COUNT // 2 :]
+        for peer in recent + self._random.sample(others, min(len(others), HANDOVER_PEER_COUNT // 2)):
+            self._send_report(peer, self._select_proofs(), remaining_reply_count=2)
+        delay_seconds = max(MIN_INTERVAL_SECONDS, HANDOVER_ROUND_HOPS * self._local.timing.hop_seconds)
+        self._timers.schedule("handover", delay_seconds, self._continue_handover)
+
+    def _end_handover(self, handover: _Handover) -> None:
+        self._handover = None
+        if not handover.holders:
+            self._outbox.record_event("late_proofs_kept", proof_count=len(self._proofs))
+        handover.on_done()
+
     def _send_report(self, peer: Peer, proofs: tuple[LateProof, ...], remaining_reply_count: int) -> None:
-        report = LateProofReport(self._digest, proofs, remaining_reply_count)
-        self._outbox.send_to_peer(peer, report, TrafficAccount.POLLING)
+        """A digest confirms proofs to a leaver, so they are synced first."""
+        report = LateProofReport(self._digest, proofs, remaining_reply_count, self._is_leaving)
+        self._outbox.call_when_synced(lambda: self._outbox.send_to_peer(peer, report, TrafficAccount.POLLING))

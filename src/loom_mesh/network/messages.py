@@ -109,6 +109,7 @@ class LateProofReport(Record, frozen=True, tag=62):
     digest: Annotated[bytes, Meta(max_length=LATE_DIGEST_BYTES)]
     proofs: Annotated[tuple[LateProof, ...], Meta(max_length=MAX_REPORTED_PROOF_COUNT)]
     remaining_reply_count: Annotated[int, Meta(ge=0, le=2)]
+    is_leaving: bool = False  # The receiver then replies to an equal digest too.
 
 
 class LossQuery(Record, frozen=True, tag=63):

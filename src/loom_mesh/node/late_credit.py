@@ -2,6 +2,7 @@
 
 from loom_mesh.chain.records import Operation
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange
+from loom_mesh.membership.machine import HandOverProofs
 from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.interface import Peer
@@ -21,6 +22,7 @@ class LateCredit:
         self._removed_key_prover = RemovedKeyProver(services.outbox)
         self._exchange: LateProofExchange | None = None  # Once the run has finished.
         services.effects.subscribe(LateCreditChanged, lambda effect: services.reporter.record_credit(effect.state))
+        services.effects.subscribe(HandOverProofs, self._hand_over_proofs)
 
     def select_proofs(self) -> list[Operation]:
         """Return the proofs that the next block should hold."""
@@ -46,6 +48,12 @@ class LateCredit:
             self._exchange.add_proofs(report.proofs)
         else:
             self._forwarded.add_proofs(self._services.tip.state, report.proofs)
+
+    def _hand_over_proofs(self, effect: HandOverProofs) -> None:
+        if self._exchange:
+            self._exchange.start_handover(effect.on_done)
+        else:
+            effect.on_done()
 
     def _get_results(self) -> ResultsByRun:
         return self._retired_results | {self._services.local.run_id: self._services.membership.results}

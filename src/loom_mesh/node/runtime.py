@@ -296,6 +296,8 @@ class _NodeProcess:
             logger.warning("%s; the node casts no vote until a retry succeeds", fields["reason"])
         if name == "handed_over" and not fields["holder_count"]:
             logger.warning("no remaining node has confirmed that it holds this node's epochs; keep the data directory")
+        if name == "late_proofs_kept":
+            logger.warning("no remaining node has confirmed this node's late proofs of credit; keep the data directory")
         if name == "fork_detected":
             logger.warning("ALARM: epoch %s has two certified hashes: %s", fields["epoch"], fields["hashes"])
         self._components.on_event(name, fields)

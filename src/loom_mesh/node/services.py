@@ -71,7 +71,7 @@ class Services:
         self.skip_comparison = SkipComparison(outbox)
         self.poller = Poller(outbox, local, ledger, list(map(Peer, transport.list_contacts()[:MAX_RESPONSIVE_PEERS])))
         membership_log = read_membership_log(archive)
-        self._membership_store = MembershipStore(environment, self.writer, membership_log)
+        self._membership_store = MembershipStore(self.writer, membership_log)
         applicant = Applicant(settings.name, settings.ticket, self.create_initial_profile())
         self.membership = Membership(outbox, local, applicant, membership_log)
         self.loss_survey = LossSurvey(outbox, archive)
@@ -128,7 +128,6 @@ class Services:
 
     def _handle_storage_error(self, effect: StorageFailed) -> None:
         self.reporter.record_storage_error(effect.error)
-        self._membership_store.handle_storage_error()
 
     def _record_task_duration(self, effect: TaskMeasured) -> None:
         self.estimator.record_task(effect.seconds)

@@ -23,6 +23,8 @@ from loom_mesh.exchange.service import MAX_TASK_GROWTH
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, Residual, TaskCancelledError, Update
 from loom_mesh.learning.window import RESIDUAL_WINDOW_EPOCHS, find_change_start, find_sketch_start
+from loom_mesh.membership.claims import TaskResult
+from loom_mesh.node.result_record import ResultRecord
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
@@ -69,6 +71,7 @@ class _Computation:
     cancellation: threading.Event = field(default_factory=threading.Event)
     update: Update | None = None
     tick_time: float = math.inf
+    is_storing: bool = False
 
 
 class Trainer:
@@ -84,6 +87,7 @@ class Trainer:
         self._timers = Timers(outbox)
         self._tips: dict[int, Tip] = {}  # The bases of the open epochs, the proposed one included.
         self._archive, self._old_tips = archive, TipCursor(archive, learner)
+        self._result_record = ResultRecord(archive)
         self._first_replayable_epoch = 0  # A node that joined from a snapshot lacks the earlier bases.
         self._finalized_epoch = local.state.epoch
         self._finished: _Step | None = None
@@ -263,20 +267,26 @@ class Trainer:
 
     def _collect_result(self) -> None:
         current = self._current
-        if current is None or current.update is None:
+        if current is None or (update := current.update) is None or current.is_storing:
             return
         if current.cancellation.is_set():
             self._current = None
         elif current.tentative_task_id is None:
-            step, seconds = current.step, self._durations[-1]
-            is_in_time = step.epoch > self._local.state.epoch
-            self._current, self._finished, self._residual = None, step, current.update.residual
-            self._outbox.record_event(
-                "task_finished", epoch=step.epoch, group=step.group, seconds=seconds, in_time=is_in_time
+            current.is_storing, result = True, TaskResult(current.step.group, update.change_hash)
+            self._outbox.submit_job(
+                JobQueue.TRAINING,
+                lambda: self._result_record.write_result(current.step.epoch, result),
+                lambda _: self._finish_task(current.step, update),
             )
-            self._outbox.emit(
-                TaskFinished(step.epoch, step.group, current.update, is_in_time and step.is_sketch_exact, seconds)
-            )
+
+    def _finish_task(self, step: _Step, update: Update) -> None:
+        seconds, is_in_time = self._durations[-1], step.epoch > self._local.state.epoch
+        self._current, self._finished, self._residual = None, step, update.residual
+        self._outbox.record_event(
+            "task_finished", epoch=step.epoch, group=step.group, seconds=seconds, in_time=is_in_time
+        )
+        self._outbox.emit(TaskFinished(step.epoch, step.group, update, is_in_time and step.is_sketch_exact, seconds))
+        self.start_next_task()
 
     def _list_open_assignments(self) -> list[tuple[Assignment, int]]:
         """Return the assignments in which this node has a task, each with its group."""
