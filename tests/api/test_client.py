@@ -2,8 +2,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.api.client import MeshClient, RemoteArchive
+from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import ApiError
+from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.chain.transition import ChainError
 
 
@@ -56,7 +57,7 @@ def test_remote_blob_must_match_its_digest(create_stored_chain, start_api):
     chain = create_stored_chain().append_epochs(4)
     chain.archive.store.read_blob = lambda digest: b"other bytes"
     with pytest.raises(ChainError, match=r"epoch 4: .*does not match"):
-        RemoteArchive(start_api(chain)).read_blob(4, bytes(32))
+        RemoteNode(start_api(chain)).fetch_part(4, bytes(32), 2**20)
 
 
 def test_download_deletes_the_partial_files_of_other_epochs(stored_chain, start_api, tmp_path):

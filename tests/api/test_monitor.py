@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api import monitor
-from loom_mesh.api.history import History
+from loom_mesh.api.history import NodeReader, create_node_history
 from loom_mesh.api.http_client import fetch_json, stream_response
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.api.metrics import format_metrics
@@ -252,7 +252,7 @@ def test_rate_omits_an_ended_stall_and_a_frozen_tip_has_none(create_stored_chain
 
 def test_polling_keeps_the_tip_from_which_the_curve_continues(stored_chain):
     async def poll_twice():
-        history = History(stored_chain, stored_chain.learner)
+        history = create_node_history(NodeReader(stored_chain), stored_chain.learner)
         async with Monitor(stored_chain, stored_chain.learner).follow_tip(0) as monitor:
             await history.load_tip(1, may_restore=False)
             timer = history._expiry_timer

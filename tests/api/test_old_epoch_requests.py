@@ -10,7 +10,9 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from loom_mesh.api import http_client, restoration
-from loom_mesh.api.history import History, RetiredRunView
+from loom_mesh.api.history import NodeReader, RetiredRunView, create_node_history
+from loom_mesh.audit import checkpoint_builder
+from loom_mesh.audit.summaries import summarize_entry
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.sync.history import repair as sync_history
@@ -28,7 +30,7 @@ def test_peer_supplies_a_part_after_the_replay_has_failed(create_stored_chain, s
             chain.archive.write_values({}, [part])
         return True
 
-    monkeypatch.setattr(restoration, "restore_deltas", lambda *arguments: replay)
+    monkeypatch.setattr(checkpoint_builder, "restore_deltas", lambda *arguments: replay)
     monkeypatch.setattr(chain, "fetch_epoch", fetch_epoch)
     path = f"/v1/checkpoints/1/parts/{digest.hex()}"
     assert b"".join(http_client.stream_response(start_api(chain), path, len(part), 60)) == part
@@ -50,7 +52,7 @@ def test_applying_deltas_is_limited_to_the_time_share(create_stored_chain, monke
         return chain.tips[tip.state.epoch + 1]
 
     async def load_tip():
-        with contextlib.closing(History(chain, chain.learner)) as history:
+        with contextlib.closing(create_node_history(NodeReader(chain), chain.learner)) as history:
             await history.load_tip(2)
 
     monkeypatch.setattr(restoration, "REPLAY_BURST_SECONDS", 0)
@@ -70,7 +72,9 @@ def test_retired_run_shares_the_time_share_of_the_current_run(create_stored_chai
     monkeypatch.setattr(restoration, "REPLAY_BURST_SECONDS", 0)
     for archive in (old.archive, chain.archive):
         monkeypatch.setattr(archive, "advance_tip", advance_tip)
-    chain.find_retired_run = lambda _: RetiredRunView(old.archive, old.tip.state, lambda *_: False)
+    chain.find_retired_run = lambda _: RetiredRunView(
+        NodeReader(old), old.tip.state.epoch, old.tip.state.history_peaks, lambda *_: False
+    )
     url = start_api(chain)
     for prefix in ("/v1", f"/runs/{'0' * 64}/v1"):
         assert b"".join(http_client.stream_response(url, f"{prefix}/checkpoints/1/weights", 2**30, 60))
@@ -85,8 +89,8 @@ def test_requests_for_old_weights_do_not_starve_the_replay(create_stored_chain, 
     monkeypatch.setattr(restoration, "POLL_INTERVAL_SECONDS", 0.01)
 
     async def restore_delta():
-        with contextlib.closing(History(chain, chain.learner)) as history:
-            await history.restore_delta(entry, asyncio.get_running_loop().time() + 60)
+        with contextlib.closing(create_node_history(NodeReader(chain), chain.learner)) as history:
+            await history.restore_delta(summarize_entry(entry), asyncio.get_running_loop().time() + 60)
 
     asyncio.run(restore_delta())
     assert chain.archive.list_missing_parts(entry) == []
@@ -139,10 +143,11 @@ def test_request_fails_if_peers_supply_neither_the_delta_nor_an_entry_for_its_re
     archive, entry = stored_chain.archive, stored_chain.archive.read_entry(3)
     archive.store.delete_blobs([entry.manifest[0].digest])
     archive.write_values({"entry/1": None})
+    stored_chain.fetch_epoch = lambda *_: False
 
     async def restore_delta():
-        with contextlib.closing(restoration.DeltaRestorer(archive, stored_chain.learner, lambda *_: False)) as restorer:
-            await restorer.restore_delta(entry, asyncio.get_running_loop().time() + 20)
+        with contextlib.closing(create_node_history(NodeReader(stored_chain), stored_chain.learner)) as history:
+            await history.restore_delta(summarize_entry(entry), asyncio.get_running_loop().time() + 20)
 
     with pytest.raises(ChainError, match="the entry of epoch 1"):
         asyncio.run(restore_delta())

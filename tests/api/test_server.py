@@ -14,8 +14,10 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api import chain_routes, history, http_client, http_server, restoration
-from loom_mesh.api.history import History
+from loom_mesh.api.history import History, NodeReader, create_node_history
 from loom_mesh.api.monitor import MAX_LOSS_POINT_COUNT, select_loss_epochs
+from loom_mesh.audit import checkpoint_builder
+from loom_mesh.audit.summaries import summarize_entry
 
 
 def send_request(url, path, method="GET"):
@@ -225,7 +227,7 @@ def test_replay_stops_after_its_burst_until_the_budget_refills(stored_chain, sta
             clock.seconds += 2 * restoration.REPLAY_BURST_SECONDS
             yield 0
 
-    monkeypatch.setattr(restoration, "restore_deltas", restore_deltas)
+    monkeypatch.setattr(checkpoint_builder, "restore_deltas", restore_deltas)
     monkeypatch.setattr(
         restoration, "time", SimpleNamespace(monotonic=lambda: clock.seconds, process_time=lambda: clock.seconds)
     )
@@ -288,8 +290,8 @@ def test_concurrent_requests_restore_the_latest_delta(create_stored_chain, reque
     entry = chain.archive.read_entry(1)
 
     async def restore_concurrently():
-        with contextlib.closing(History(chain, chain.learner)) as chain_history:
-            await asyncio.gather(*(chain_history.restore_delta(entry) for _ in range(request_count)))
+        with contextlib.closing(create_node_history(NodeReader(chain), chain.learner)) as chain_history:
+            await asyncio.gather(*(chain_history.restore_delta(summarize_entry(entry)) for _ in range(request_count)))
 
     asyncio.run(restore_concurrently())
     assert chain.archive.list_missing_parts(entry) == []

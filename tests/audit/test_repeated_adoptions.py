@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 from msgspec.structs import replace
 
-from loom_mesh.api.history import History
+from loom_mesh.api.history import NodeReader, create_node_history
 from loom_mesh.audit.ledger import iterate_checkpoints, load_verified_tip
 from loom_mesh.chain.checkpoints import adopt_weights
 from loom_mesh.chain.records import AdoptWeights, Presence, Profile, Steering
@@ -32,7 +32,7 @@ def adopt_next_restore_point(chain):
 
 
 async def load_served_tip(chain, epoch):
-    with contextlib.closing(History(chain, chain.learner)) as history:
+    with contextlib.closing(create_node_history(NodeReader(chain), chain.learner)) as history:
         return await history.load_tip(epoch)
 
 

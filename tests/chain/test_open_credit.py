@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.api.client import MAX_STATE_BYTES
+from loom_mesh.api.remote_node import MAX_STATE_BYTES
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.credit import hash_period_results
 from loom_mesh.chain.open_credit import add_commitments, collect_open_tasks, iterate_owned_tasks

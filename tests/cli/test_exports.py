@@ -7,7 +7,7 @@ import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
-from loom_mesh.api import client
+from loom_mesh.api import remote_node
 from loom_mesh.api.http_client import ApiError
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import pin_data_config
@@ -62,7 +62,7 @@ def test_export_that_cannot_write_its_certificate_can_be_repeated(run_loom, stor
 def test_download_stays_in_the_output_directory_and_resumes_after_a_new_epoch(
     run_loom, stored_chain, start_api, monkeypatch
 ):
-    def interrupt_download(url, path, *limits, stream_response=client.stream_response):
+    def interrupt_download(url, path, *limits, stream_response=remote_node.stream_response):
         paths.append(path)
         content = b"".join(stream_response(url, path, *limits))
         yield content[:1000] if path.endswith("offset=0") else content
@@ -70,7 +70,7 @@ def test_download_stays_in_the_output_directory_and_resumes_after_a_new_epoch(
             raise ApiError("connection reset")
 
     url, paths, epoch = start_api(stored_chain), [], stored_chain.tip.state.epoch
-    monkeypatch.setattr(client, "stream_response", interrupt_download)
+    monkeypatch.setattr(remote_node, "stream_response", interrupt_download)
     Path("model").mkdir()
     assert run_loom("export --output-directory model", url).exit_status == 2
     assert {path.name for path in Path().iterdir()} == {"model", "run.toml"}
@@ -81,12 +81,12 @@ def test_download_stays_in_the_output_directory_and_resumes_after_a_new_epoch(
 
 
 def test_download_from_another_source_does_not_select_the_epoch(run_loom, stored_chain, start_api, monkeypatch):
-    def write_one_byte(archive, epoch, weights_root, path):
+    def write_one_byte(node, header, epoch, weights_root, path):
         path.with_name(f"{path.name}.0.partial").write_bytes(b"x")
         raise ApiError("connection reset")
 
     with monkeypatch.context() as patch:
-        patch.setattr(client.RemoteArchive, "download_checkpoint", write_one_byte)
+        patch.setattr(remote_node.RemoteNode, "download_checkpoint", write_one_byte)
         assert run_loom("export --epoch 2 --output-directory model", start_api(stored_chain)).exit_status == 2
     assert "epoch 6," in run_loom("export --output-directory model", start_api(stored_chain)).stdout
 

@@ -11,4 +11,4 @@ def test_follower_keeps_its_lowest_loss_if_the_migrating_node_knows_none(create_
     assert result.exit_status == 0, result.stderr
     with open_stored_run(follower.directory) as successor:
         assert successor.rules.genesis.predecessor
-        assert read_baseline(successor) == LossBaseline(0, 2.0, 0, is_complete=True)
+        assert read_baseline(successor.archive) == LossBaseline(0, 2.0, 0, is_complete=True)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
 from loom_mesh.audit.learner_setup import create_learner
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, Steering, list_part_digests
@@ -54,8 +55,8 @@ def continue_chain(run_loom, request):
 
 def read_first_weights(directory):
     learner = create_learner(read_genesis(directory).config, device="numpy")
-    with open_stored_run(directory) as archive:
-        return dict(learner.get_weights(archive.read_snapshot(learner, 0).checkpoint))
+    with open_stored_run(directory) as reader:
+        return dict(learner.get_weights(reader.archive.read_snapshot(learner, 0).checkpoint))
 
 
 def test_rehearsal_on_a_copy_has_another_run_id_and_a_repetition_has_the_same(stored_chain, run_loom):
@@ -255,7 +256,12 @@ def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_
     request.addfinalizer(resources.close)
     url = start_api(continue_chain(stored_chain))
     archives = open_retired_archives(stored_chain.directory, resources)
-    stored_chain.find_retired_run = lambda run_id: RetiredRunView(archives[run_id], last_state, lambda *_: False)
+    stored_chain.find_retired_run = lambda run_id: RetiredRunView(
+        LiveReader(archives[run_id].rules.genesis, archives[run_id].store),
+        last_state.epoch,
+        last_state.history_peaks,
+        lambda *_: False,
+    )
     verification = run_loom(f"verify {url} --run-id {stored_chain.run_id} --device numpy --workers 1")
     assert verification.exit_status == 0 and last_state.block_hash.hex() in verification.stdout
     result = run_loom(f"export {url} --run-id {stored_chain.run_id} --epoch 3 --output-directory model --device numpy")

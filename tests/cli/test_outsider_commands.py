@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import safetensors.numpy
 
-from loom_mesh.api import client
+from loom_mesh.api import remote_node
 from loom_mesh.api.client import MeshClient
 
 
@@ -43,7 +43,7 @@ def test_credit_table_has_no_formula_after_a_semicolon(create_stored_chain, run_
 
 def test_interrupted_download_resumes(stored_chain, start_api, tmp_path, monkeypatch):
     mesh_client, path, byte_counts = MeshClient(start_api(stored_chain), stored_chain.run_id), tmp_path / "weights", []
-    stream_response = client.stream_response
+    stream_response = remote_node.stream_response
 
     def interrupt_first_download(url, route, *limits):
         data = b"".join(stream_response(url, route, *limits))
@@ -53,7 +53,7 @@ def test_interrupted_download_resumes(stored_chain, start_api, tmp_path, monkeyp
             raise ConnectionResetError
         yield data[1000:]
 
-    monkeypatch.setattr(client, "stream_response", interrupt_first_download)
+    monkeypatch.setattr(remote_node, "stream_response", interrupt_first_download)
     with pytest.raises(ConnectionResetError):
         mesh_client.download_weights(path)
     mesh_client.download_weights(path)

@@ -74,7 +74,7 @@ def test_verify_replays_the_run(directory, expected, run_loom):
 @ALL_RUNS
 def test_ledger_has_the_released_registry_bans_and_credit(directory, expected):
     with open_any_source(str(directory.path), None) as run:
-        ledger = run.load_ledger(run.read_latest_epoch())
+        ledger = run.run.load_ledger(run.read_latest_epoch())
     assert (ledger.registry, sorted(ledger.banned)) == (expected["registry"], expected["banned"])
     assert [account.credit for account in ledger.accounts] == expected["credits"]
 
@@ -112,7 +112,7 @@ def test_successor_keeps_weights_keys_and_credit_and_the_old_run_stays_whole(dir
     assert result.exit_status == 0, result.stderr
     assert "needs no migration" in run_loom("migrate", directory.path).stdout
     with open_any_source(str(directory.path), expected["run_id"]) as run:
-        old_keys = [account.identity[0] for account in run.load_ledger(run.read_latest_epoch()).accounts]
+        old_keys = [account.identity[0] for account in run.run.load_ledger(run.read_latest_epoch()).accounts]
     genesis = read_genesis(directory)
     assert [member.identity.public_key for member in genesis.members] == [old_keys[i] for i in expected["registry"]]
     accounts = list_all_accounts(ChainRules(genesis).create_initial_state())

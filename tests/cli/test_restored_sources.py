@@ -123,7 +123,7 @@ def test_survivor_whose_ledger_is_ahead_migrates_with_its_latest_weights(run_loo
     assert "stored" in run_loom(f"{MIGRATE} complete --genesis ada/genesis.json").stdout
     for path in ("ada", "complete"):
         with open_stored_run(DataDirectory(Path(path))) as archive:
-            weights = chain.learner.get_weights(archive.read_snapshot(chain.learner, 0).checkpoint)
+            weights = chain.learner.get_weights(archive.archive.read_snapshot(chain.learner, 0).checkpoint)
         np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tips[weights_epoch].checkpoint)))
 
 
@@ -138,7 +138,7 @@ def test_follower_with_later_weights_replaces_the_successor_of_a_lagging_survivo
     for options in ("--genesis ada/genesis.json", "--members 0.json"):
         assert (result := run_loom(f"{MIGRATE} complete {options}")).exit_status == 0, result.stderr
     with open_stored_run(DataDirectory(Path("complete"))) as archive:
-        weights = chain.learner.get_weights(archive.read_snapshot(chain.learner, 0).checkpoint)
+        weights = chain.learner.get_weights(archive.archive.read_snapshot(chain.learner, 0).checkpoint)
     np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tip.checkpoint)))
 
 
@@ -151,7 +151,7 @@ def test_follower_keeps_adopted_weights_that_are_later_than_those_of_its_old_sto
     write_json(Path("1.json"), chain.genesis.members[1])
     assert (result := run_loom(f"{MIGRATE} ada --members 0.json 1.json")).exit_status == 0, result.stderr
     with open_stored_run(directory) as archive:
-        weights = chain.learner.get_weights(archive.read_snapshot(chain.learner, 0).checkpoint)
+        weights = chain.learner.get_weights(archive.archive.read_snapshot(chain.learner, 0).checkpoint)
     np.testing.assert_equal(dict(weights), dict(chain.learner.get_weights(chain.tips[5].checkpoint)))
 
 

@@ -8,8 +8,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.api.client import MeshClient, RemoteArchive
+from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import ApiError, NodeBusyError, fetch_json
+from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.api.views import CheckpointView, describe_credits, describe_overview
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.checkpoints import Tip
@@ -114,7 +115,7 @@ def test_node_in_catch_up_serves_named_epochs_and_denies_none(run_loom, stored_c
 
 def test_latest_epoch_never_precedes_the_trusted_one(run_loom, stored_chain, start_api, monkeypatch):
     url, block_hash = start_api(stored_chain), stored_chain.tip.state.block_hash.hex()
-    monkeypatch.setattr(RemoteArchive, "read_latest_epoch", lambda self: 1)
+    monkeypatch.setattr(RemoteNode, "fetch_latest_epoch", lambda self: 1)
     assert MeshClient(url, stored_chain.run_id, (6, block_hash)).fetch_checkpoint().epoch == 6
     assert block_hash in run_loom(f"export {url} --output-directory model --trusted-checkpoint 6:{block_hash}").stdout
     with pytest.raises(msgspec.ValidationError):

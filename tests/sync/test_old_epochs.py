@@ -7,6 +7,9 @@ import math
 import pytest
 
 from loom_mesh.api import restoration
+from loom_mesh.api.history import NodeReader
+from loom_mesh.audit.checkpoint_builder import ArchiveCheckpointBuilder
+from loom_mesh.audit.summaries import summarize_entry
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.genesis import Predecessor, create_genesis
 from loom_mesh.chain.planner import Plan
@@ -54,13 +57,14 @@ async def fetch_epochs(simulation, core, epochs):
         simulation.advance_time(1)
         return may_wait
 
-    restorer = restoration.DeltaRestorer(core.archive, HashLearner(simulation.config.checkpoint_bytes), fetch_epoch)
+    builder = ArchiveCheckpointBuilder(core.archive, lambda: HashLearner(simulation.config.checkpoint_bytes))
+    restorer = restoration.DeltaRestorer(NodeReader(core), lambda: builder, fetch_epoch)
     for epoch in epochs:
         assert simulation.run_until(
             lambda epoch=epoch: core.archive.find_entry(epoch) or not core.fetch_epoch(epoch, False), 600
         )
         if core.archive.list_missing_parts(entry := core.archive.read_entry(epoch)):
-            await restorer.restore_delta(entry, asyncio.get_running_loop().time() + 60)
+            await restorer.restore_delta(summarize_entry(entry), asyncio.get_running_loop().time() + 60)
     restorer.close()
 
 

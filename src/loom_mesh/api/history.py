@@ -5,29 +5,40 @@ import contextlib
 import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, Protocol, TypeVar, TypeVarTuple
+from typing import Generic, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
-from loom_mesh.api.restoration import POLL_INTERVAL_SECONDS, DeltaRestorer, RestorationPendingError, TimeBudget
+from loom_mesh.api.restoration import (
+    POLL_INTERVAL_SECONDS,
+    DeltaRestorer,
+    RestorationPendingError,
+    TimeBudget,
+    get_store,
+    list_missing_parts,
+)
 from loom_mesh.api.status import NodeStatus
-from loom_mesh.chain.checkpoints import Tip, skip_replaced_weights
-from loom_mesh.chain.records import LedgerEntry
+from loom_mesh.audit.checkpoint_builder import ArchiveCheckpointBuilder
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader
 
 IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed.
 RESTORATION_TIMEOUT_SECONDS = 20.0  # For one request, from its first missing delta on.
 
 Result = TypeVar("Result")
+TipType = TypeVar("TipType")
 Arguments = TypeVarTuple("Arguments")
 
 
 class RetiredRunView(NamedTuple):
-    archive: Archive
-    state: ChainState  # Only its `epoch` and `history_peaks` are the run's.
+    reader: RunReader  # Its source is a store.
+    last_epoch: int  # The one that the successor continues.
+    history_peaks: tuple[bytes, ...]  # At `last_epoch`.
     fetch_epoch: Callable[[int, bool], bool]
-    tip: None = None
+    last_hash: bytes | None = None  # The store may end with another block.
 
 
 class NodeView(Protocol):
@@ -48,13 +59,33 @@ class NodeView(Protocol):
         """Return None unless this node's run continues `run_id`, and the node has that genesis."""
 
 
-class History:
-    def __init__(self, node: NodeView | RetiredRunView, learner: Learner, budget: TimeBudget | None = None) -> None:
-        self._node, self._learner = node, learner
+class NodeReader(LiveReader):
+    """Reads the node's own run. It takes the latest state from memory."""
+
+    def __init__(self, node: NodeView) -> None:
+        super().__init__(node.archive.rules.genesis, node.archive.store, node.archive.rules.scheme)
+        self.node, self.archive = node, node.archive
+
+    def read_state(self, epoch: int) -> ChainState:
+        return state if (state := self.node.tip.state).epoch == epoch else super().read_state(epoch)
+
+
+class History(Generic[TipType]):
+    def __init__(
+        self,
+        reader: RunReader,
+        create_builder: Callable[[], CheckpointBuilder[TipType]],
+        fetch_epoch: Callable[[int, bool], bool],
+        budget: TimeBudget | None = None,
+        find_current_tip: Callable[[int], TipType | None] = lambda _: None,
+    ) -> None:
+        """`find_current_tip` returns the tip of an epoch if the node has it in memory."""
+        self.reader, self.get_builder = reader, functools.cache(create_builder)
+        self._fetch_epoch, self.find_current_tip = fetch_epoch, find_current_tip
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._ledger_executor = ThreadPoolExecutor(1, thread_name_prefix="api-ledger")
-        self._cached_tip: Tip | None = None  # With it, reading the epochs in order costs one delta each.
-        self._restorer = DeltaRestorer(node.archive, learner, node.fetch_epoch, budget)
+        self._cached_tip: TipType | None = None  # With it, reading the epochs in order costs one delta each.
+        self._restorer = DeltaRestorer(reader, self.get_builder, fetch_epoch, budget)
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
@@ -78,28 +109,28 @@ class History:
             try:
                 return await asyncio.get_running_loop().run_in_executor(self._ledger_executor, read)
             except ChainError:
-                if not self._node.fetch_epoch(epoch, False):
+                if not self._fetch_epoch(epoch, False):
                     raise
             if asyncio.get_running_loop().time() > deadline:
                 raise RestorationPendingError(f"this node has asked its peers for {epoch=}; repeat the request")
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def restore_entry(self, epoch: int) -> LedgerEntry:
-        return await self.read_restored(epoch, lambda: self._node.archive.read_entry(epoch))
+    async def restore_entry(self, epoch: int) -> EntrySummary:
+        return await self.read_restored(epoch, lambda: self.reader.read_entry(epoch))
 
-    async def restore_delta(self, entry: LedgerEntry, deadline: float | None = None) -> float:
+    async def restore_delta(self, entry: EntrySummary, deadline: float | None = None) -> float:
         """Raise RestorationPendingError at the deadline. Return it, for the further deltas of the same request."""
         deadline = deadline or asyncio.get_running_loop().time() + RESTORATION_TIMEOUT_SECONDS
         await self._restorer.restore_delta(entry, deadline)
         return deadline
 
-    async def load_tip(self, epoch: int, may_restore: bool = True) -> Tip:
+    async def load_tip(self, epoch: int, may_restore: bool = True) -> TipType:
         """Return the tip of a finalized epoch. Each delta is a job of its own, so cancellation takes effect soon."""
-        if (latest := self._node.tip) and 0 < epoch == latest.state.epoch:
+        if epoch and (latest := self.find_current_tip(epoch)):
             return latest
-        archive, deadline = self._node.archive, None
+        builder, deadline = self.get_builder(), None
         load_nearest_tip = functools.partial(self._load_nearest_tip, epoch, self._cached_tip)
-        is_fetchable = may_restore and archive.rules.genesis.predecessor  # Its initial weights cannot be recomputed.
+        is_fetchable = may_restore and self.reader.header.predecessor  # Its initial weights cannot be recomputed.
         run_job = self.run_throttled_job if may_restore else self.run_job  # The loss curve has its own time share.
         try:
             tip = await run_job(load_nearest_tip)
@@ -108,38 +139,45 @@ class History:
                 raise
             tip = await self.read_restored(0, load_nearest_tip)
         exact_tip = tip
-        if epoch > tip.state.epoch + 1:
+        if epoch > builder.get_epoch(tip) + 1:
             with contextlib.suppress(ChainError):  # The loop fetches what is missing.
-                target = await self.run_job(archive.read_state, epoch)
-                tip = await self.run_job(skip_replaced_weights, tip, target, archive.read_state)
+                tip = await self.run_job(builder.skip_replaced_weights, tip, epoch)
         try:
-            while tip.state.epoch < epoch:
+            while (next_epoch := builder.get_epoch(tip) + 1) <= epoch:
                 if may_restore:
-                    await self.restore_entry(tip.state.epoch + 1)
-                entry = await self.run_job(archive.read_entry, tip.state.epoch + 1)
-                missing_parts = await self.run_job(archive.list_missing_parts, entry)
-                if may_restore and missing_parts:
-                    deadline = await self.restore_delta(entry, deadline)
-                change = tip.state.assignments[0].adoption
-                adopted = (await self.load_tip(change.source_epoch, may_restore)).checkpoint if change else None
-                tip = exact_tip = await run_job(archive.advance_tip, self._learner, tip, adopted)
+                    entry = await self.restore_entry(next_epoch)
+                    if await self.run_job(list_missing_parts, self.reader, entry):
+                        deadline = await self.restore_delta(entry, deadline)
+                adopted_epoch = builder.get_adopted_epoch(tip)
+                adopted = None if adopted_epoch is None else await self.load_tip(adopted_epoch, may_restore)
+                tip = exact_tip = await run_job(builder.advance_tip, tip, adopted)
         finally:
             self._cache_tip(exact_tip)  # A repeated request continues from here.
         return tip
 
-    def _load_nearest_tip(self, epoch: int, cached_tip: Tip | None) -> Tip:
-        archive = self._node.archive
-        snapshot_epoch = max((stored for stored in archive.store.list_snapshots() if stored <= epoch), default=0)
-        if cached_tip and snapshot_epoch <= cached_tip.state.epoch <= epoch:
+    def _load_nearest_tip(self, epoch: int, cached_tip: TipType | None) -> TipType:
+        builder, snapshot_epochs = self.get_builder(), get_store(self.reader).list_snapshots()
+        snapshot_epoch = max((stored for stored in snapshot_epochs if stored <= epoch), default=0)
+        if cached_tip and snapshot_epoch <= builder.get_epoch(cached_tip) <= epoch:
             return cached_tip
-        return archive.read_nearest_snapshot(self._learner, epoch)
+        return builder.read_nearest_snapshot(epoch)
 
     def renew_cache(self) -> None:
         self._cache_tip(self._cached_tip)
 
-    def _cache_tip(self, tip: Tip | None) -> None:
+    def _cache_tip(self, tip: TipType | None) -> None:
         self._cached_tip = tip
         if self._expiry_timer:
             self._expiry_timer.cancel()
         if tip:
             self._expiry_timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_SECONDS, self._cache_tip, None)
+
+
+def create_node_history(reader: NodeReader, learner: Learner, budget: TimeBudget | None = None) -> History[Tip]:
+    node = reader.node
+
+    def find_current_tip(epoch: int) -> Tip | None:
+        return tip if (tip := node.tip).state.epoch == epoch else None
+
+    builder = ArchiveCheckpointBuilder(node.archive, lambda: learner)
+    return History(reader, lambda: builder, lambda *request: node.fetch_epoch(*request), budget, find_current_tip)

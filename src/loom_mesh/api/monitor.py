@@ -150,7 +150,7 @@ class Monitor:
             )
         return replace(status, activity=describe_activity(status), training=training)
 
-    def poll_losses(self, history: History) -> dict[str, object]:
+    def poll_losses(self, history: History[Tip]) -> dict[str, object]:
         """Return the points of the curve computed so far, and continue with the missing ones in the background."""
         self._curve_deadline = time.monotonic() + CURVE_IDLE_TIMEOUT_SECONDS
         status, has_awaited_history = self.node.get_status(), self._awaits_history
@@ -244,7 +244,7 @@ class Monitor:
         missing.sort(key=lambda epoch: 2 * epoch < latest_epoch)  # The chart shows the second half by default.
         return missing if latest_epoch in self._losses else [latest_epoch, *missing]
 
-    async def _evaluate_missing_epochs(self, history: History) -> None:
+    async def _evaluate_missing_epochs(self, history: History[Tip]) -> None:
         for epoch in self._list_missing_epochs():
             if time.monotonic() > self._curve_deadline:
                 return

@@ -7,12 +7,12 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
-from loom_mesh.audit.restore import restore_deltas
-from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.learning.interface import Learner
-from loom_mesh.storage.archive import Archive
+from loom_mesh.errors import UnsupportedReadError
+from loom_mesh.storage.interface import Store
+from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RemoteSource, RunReader
 
 # All requests together recompute old epochs for a burst, and then for this share of one thread's time.
 REPLAY_TIME_SHARE = 0.25
@@ -48,15 +48,24 @@ class TimeBudget:
                 self._refill_time = max(self._refill_time, start_time) + refill_seconds
 
 
+def get_store(reader: RunReader) -> Store:
+    assert not isinstance(reader.source, RemoteSource)
+    return reader.source
+
+
+def list_missing_parts(reader: RunReader, entry: EntrySummary) -> list[bytes]:
+    return [digest for digest in entry.part_digests if get_store(reader).read_blob(digest) is None]
+
+
 class DeltaRestorer:
     def __init__(
         self,
-        archive: Archive,
-        learner: Learner,
+        reader: RunReader,
+        get_builder: Callable[[], CheckpointBuilder[Any]],
         fetch_epoch: Callable[[int, bool], bool],
         budget: TimeBudget | None = None,
     ) -> None:
-        self._archive, self._learner, self._fetch_epoch = archive, learner, fetch_epoch
+        self._reader, self._get_builder, self._fetch_epoch = reader, get_builder, fetch_epoch
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-replay")
         self._closed, self.budget = threading.Event(), budget or TimeBudget()
         self._expiry_timer: asyncio.TimerHandle | None = None
@@ -72,61 +81,66 @@ class DeltaRestorer:
             self._expiry_timer.cancel()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
-    async def restore_delta(self, entry: LedgerEntry, deadline: float) -> None:
+    async def restore_delta(self, entry: EntrySummary, deadline: float) -> None:
         """Store the delta of `entry` by the event loop's time `deadline`, from peers or by replay."""
         loop = asyncio.get_running_loop()
         if self._expiry_timer:
             self._expiry_timer.cancel()
         expiry_time = deadline + REPLAY_IDLE_TIMEOUT_SECONDS
         self._expiry_timer = loop.call_at(expiry_time, self._executor.submit, self._discard_replay)
-        self._fetch_epoch(entry.block.epoch, True)
+        self._fetch_epoch(entry.epoch, True)
         try:
             async with asyncio.timeout_at(deadline):
                 while not await self._run_replay_step(entry):
                     if (missing_epoch := self._missing_entry_epoch) and not self._fetch_inputs(entry, missing_epoch):
                         cause = f"no peer supplies it, or the entry of epoch {missing_epoch} that its replay needs"
-                        raise ChainError(entry.block.epoch, f"the delta is missing, and {cause}")
+                        raise ChainError(entry.epoch, f"the delta is missing, and {cause}")
                     await asyncio.sleep(POLL_INTERVAL_SECONDS * (not self._can_replay))
         except TimeoutError:
             raise RestorationPendingError(
-                f"this node lacks the delta of epoch {entry.block.epoch}, has asked its peers for it, and has "
+                f"this node lacks the delta of epoch {entry.epoch}, has asked its peers for it, and has "
                 f"recomputed the chain up to epoch {self._restored_epoch}; repeat the request to continue"
             ) from None
 
-    def _fetch_inputs(self, entry: LedgerEntry, missing_epoch: int) -> bool:
+    def _fetch_inputs(self, entry: EntrySummary, missing_epoch: int) -> bool:
         """Return False if peers supply neither the delta of `entry` nor `missing_epoch`, which the replay needs."""
-        return self._fetch_epoch(missing_epoch, False) or self._fetch_epoch(entry.block.epoch, True)
+        return self._fetch_epoch(missing_epoch, False) or self._fetch_epoch(entry.epoch, True)
 
-    async def _run_replay_step(self, entry: LedgerEntry) -> bool:
+    async def _run_replay_step(self, entry: EntrySummary) -> bool:
         """A failed replay ends the request only if no peer can supply the delta."""
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, self._continue_replay, entry)
         except ChainError as error:
-            lacks_weights = error.epoch == 0 and self._archive.rules.genesis.predecessor
-            if not (self._fetch_inputs(entry, 0) if lacks_weights else self._fetch_epoch(entry.block.epoch, True)):
+            lacks_weights = error.epoch == 0 and self._reader.header.predecessor
+            if not (self._fetch_inputs(entry, 0) if lacks_weights else self._fetch_epoch(entry.epoch, True)):
                 raise
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return False
 
-    def _continue_replay(self, entry: LedgerEntry) -> bool:
+    def _continue_replay(self, entry: EntrySummary) -> bool:
         """Return True if the delta of `entry` is stored. Otherwise run one task or delta, if the budget allows it."""
-        if not self._archive.list_missing_parts(entry):
+        if not list_missing_parts(self._reader, entry):
             return True
-        next_epoch = self._restored_epoch + 1 if self._replay and self._restored_epoch < entry.block.epoch else 1
-        self._missing_entry_epoch = None if self._archive.find_entry(next_epoch) else next_epoch
+        next_epoch = self._restored_epoch + 1 if self._replay and self._restored_epoch < entry.epoch else 1
+        self._missing_entry_epoch = None if self._has_entry(next_epoch) else next_epoch
         self._due_time = min(self._due_time, time.monotonic() + self.budget.get_throttle_seconds())
         self._can_replay = time.monotonic() >= self._due_time and self._missing_entry_epoch is None
         if not self._can_replay:
             return False
         self._due_time = math.inf
         replay, self._replay = self._replay, None  # A failed replay starts again.
-        if replay is None or self._restored_epoch >= entry.block.epoch:  # A part may have been damaged since.
-            replay = restore_deltas(self._archive, self._learner, self._closed.is_set)
         try:
+            if replay is None or self._restored_epoch >= entry.epoch:  # A part may have been damaged since.
+                replay = self._get_builder().restore_deltas(self._closed.is_set)
             with self.budget.charge_time():
                 self._restored_epoch, self._replay = next(replay), replay
-        except OSError as error:  # An unreachable data mirror.
-            raise ChainError(entry.block.epoch, f"the delta is missing and cannot be recomputed: {error}") from None
+        except (OSError, UnsupportedReadError) as error:  # An unreachable data mirror is an OSError.
+            raise ChainError(entry.epoch, f"the delta is missing and cannot be recomputed: {error}") from None
+        return False
+
+    def _has_entry(self, epoch: int) -> bool:
+        with contextlib.suppress(ChainError):
+            return bool(self._reader.read_entry(epoch))
         return False
 
     def _discard_replay(self) -> None:

@@ -4,12 +4,14 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.bitmaps import decode_mask, encode_plain_mask
+from loom_mesh.audit.summaries import list_credits, summarize_entry
+from loom_mesh.chain.bitmaps import encode_plain_mask
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Index, LedgerEntry, hash_block, list_merged_groups, list_part_digests
+from loom_mesh.chain.records import Index, LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.stored_runs.interface import CreditView as CreditView
+from loom_mesh.stored_runs.interface import EntrySummary
 
 MAX_OVERVIEW_ROW_COUNT = 8
 
@@ -34,48 +36,31 @@ class CheckpointView(Struct, frozen=True):
     entry: bytes | None = None  # The LedgerEntry in MessagePack. A verifying client uses only this field.
 
 
-class CreditView(Struct, frozen=True):
-    """The chain keeps only the `key_hash` of an expired account, so its `name` and `public_key` are empty."""
-
-    node_id: int | None
-    name: str  # Chosen by the node, and not unique.
-    public_key: str
-    credit: int
-    is_registered: bool
-    is_banned: bool
-    key_hash: str
-
-
 class CreditsView(Struct, frozen=True):
     epoch: int
     nodes: list[CreditView]
 
 
-def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
-    block, aggregate = entry.block, entry.certificate.aggregate
-    mask = decode_mask(aggregate.signers)
+def describe_entry(entry: EntrySummary) -> CheckpointView:
+    mask = entry.signer_mask
     return CheckpointView(
-        epoch=block.epoch,
-        hash=hash_block(block).hex(),
-        parent=block.parent_hash.hex(),
-        weights_root=block.weights_root.hex(),
-        merged_groups=list_merged_groups(entry.manifest),
-        part_digests=tuple(digest.hex() for digest in list_part_digests(entry.manifest)),
-        certificate=CertificateView(
-            entry.certificate.topic.index, mask.bit_count(), encode_plain_mask(mask).hex(), aggregate.signature.hex()
-        ),
-        entry=msgspec.msgpack.encode(entry),
+        epoch=entry.epoch,
+        hash=entry.block_hash.hex(),
+        parent=entry.parent_hash.hex(),
+        weights_root=entry.weights_root.hex(),
+        merged_groups=entry.merged_groups,
+        part_digests=tuple(digest.hex() for digest in entry.part_digests),
+        certificate=CertificateView(entry.view, mask.bit_count(), encode_plain_mask(mask).hex(), entry.signature.hex()),
+        entry=entry.encoded_entry,
     )
 
 
+def describe_checkpoint(entry: LedgerEntry) -> CheckpointView:
+    return describe_entry(summarize_entry(entry))
+
+
 def describe_credits(state: ChainState) -> CreditsView:
-    registry, nodes = set(state.registry), []
-    for index, account in enumerate(list_all_accounts(state)):
-        identity = state.accounts[index].identity if index < len(state.accounts) else None
-        node_id, name, key = (index, identity.name, identity.public_key.hex()) if identity else (None, "", "")
-        key_hash = account.key_hash.hex()
-        nodes.append(CreditView(node_id, name, key, account.credit, index in registry, account.is_banned, key_hash))
-    return CreditsView(state.epoch, nodes)
+    return CreditsView(state.epoch, list_credits(state))
 
 
 def describe_overview(

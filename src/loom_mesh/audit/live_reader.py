@@ -48,6 +48,8 @@ class LiveReader:
         self.archive: Archive | RemoteArchive = (
             RemoteArchive(rules, self.header, source) if isinstance(source, RemoteSource) else Archive(rules, source)
         )
+        self.trusted_checkpoint: TrustedCheckpoint | None = None
+        self.recorded_epoch = 0
         self._client: LightClient | None = None
         self._late_credit: tuple[list[LateProof], ChainState] | None = None  # The finished state with those proofs.
 
@@ -105,8 +107,13 @@ class LiveReader:
     def create_checkpoint_builder(self, options: ReplayOptions) -> ArchiveCheckpointBuilder:
         return ArchiveCheckpointBuilder(self._get_stored_archive(), self.bind_learner(options))
 
+    @property
+    def verified_epoch(self) -> int:
+        return self._get_client().verified_epoch
+
     def trust_checkpoint(self, checkpoint: TrustedCheckpoint) -> None:
-        self.archive.trusted_checkpoint, self._client = checkpoint, None
+        self.trusted_checkpoint = self.archive.trusted_checkpoint = checkpoint
+        self._client = None
 
     def can_skip_to_epoch(self, epoch: int) -> bool:
         entry, initial_state = self.archive.read_entry(epoch), self.rules.create_initial_state()
@@ -161,7 +168,9 @@ class LiveReader:
         return replayed
 
     def bind_learner(self, options: ReplayOptions) -> LearnerFactory:
-        return functools.partial(create_learner, self.genesis.config, *options)
+        config = msgspec.structs.replace(self.genesis.config, data=options.moved_data or self.genesis.config.data)
+        machine = options.device, options.thread_count, options.cache_directory, options.outage_timeout_seconds
+        return functools.partial(create_learner, config, options.data_location, *machine)
 
     def _get_client(self) -> LightClient:
         self._client = self._client or LightClient(self.archive)

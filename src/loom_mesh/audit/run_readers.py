@@ -1,4 +1,4 @@
-"""Selects the reader of a genesis version."""
+"""Selects the reader of a genesis version, and verifies checkpoints with any reader."""
 
 from collections.abc import Callable
 from typing import Any
@@ -8,6 +8,7 @@ import msgspec
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.errors import ChainError
 from loom_mesh.stored_runs.genesis_2.reader import Genesis2Reader
 from loom_mesh.stored_runs.genesis_2.records import Genesis as Genesis2
 from loom_mesh.stored_runs.genesis_4.chain.genesis import Genesis as Genesis4
@@ -40,3 +41,17 @@ def open_run_reader(encoded_genesis: bytes, source: RunSource, scheme: Signature
     """`encoded_genesis` is JSON or MessagePack. Raises ValueError if it is malformed. The caller checks the run id."""
     genesis_type = get_genesis_type(decode_genesis(encoded_genesis, _GenesisVersion).version)
     return create_run_reader(decode_genesis(encoded_genesis, genesis_type), source, scheme)
+
+
+def verify_block_hash(reader: RunReader, epoch: int) -> bytes:
+    entry = reader.verify_epoch(epoch)
+    return entry.block_hash if entry else reader.header.run_id
+
+
+def verify_certified_hashes(reader: RunReader, epoch: int) -> tuple[bytes, bytes]:
+    """Return the hash and the weights root of `epoch`. Only a successor's genesis holds a weights root."""
+    if entry := reader.verify_epoch(epoch):
+        return entry.block_hash, entry.weights_root
+    if not (predecessor := reader.header.predecessor):
+        raise ChainError(0, "no block certifies the initial weights")
+    return reader.header.run_id, predecessor.weights_root

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.status import NodeStatus
-from loom_mesh.audit.ledger import ChainSource, load_verified_state
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, Member
@@ -17,14 +17,13 @@ from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.node_files import PeerList, TicketFile, read_known_peers
 from loom_mesh.cli.options import add_checkpoint_option, parse_path
-from loom_mesh.cli.sources import open_any_source, open_stored_run, select_epoch
+from loom_mesh.cli.sources import open_any_source, open_stored_run, require_live_run, select_epoch
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.network.interface import Address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
-from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 
 MAX_TICKET_PEER_COUNT = 64
 TICKET_SUFFIX = ".ticket.json"
@@ -137,7 +136,7 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
 @contextlib.contextmanager
 def open_operator_source(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
-) -> Iterator[ChainSource]:
+) -> Iterator[LiveReader]:
     """Open the current run of a URL or a data directory.
 
     A migrated `run_id` is refused, because only the operator can tell whether the successor is genuine.
@@ -149,10 +148,9 @@ def open_operator_source(
         if is_stored
         else open_any_source(location, None, trusted_checkpoint)
     )
-    with context as source:
-        if isinstance(source, ReleasedRun):
-            raise ValueError(f"{location} holds a run of an earlier release; continue it with `loom migrate`")
-        genesis = source.rules.genesis
+    with context as reader:
+        source = require_live_run(reader, location)
+        genesis = source.genesis
         if run_id and run_id in map(bytes.hex, genesis.ancestor_run_ids):
             raise ValueError(
                 f"run {run_id} was migrated to run {genesis.run_id.hex()}; replace the {GENESIS_FILE_NAME} beside "
@@ -167,4 +165,4 @@ def read_latest_state(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None, allows_lag: bool = False
 ) -> ChainState:
     with open_operator_source(location, run_id, trusted_checkpoint) as source:
-        return load_verified_state(source, select_epoch(source, None, allows_lag))
+        return source.verify_state(select_epoch(source, None, allows_lag))

@@ -4,21 +4,31 @@ import argparse
 import csv
 import re
 import sys
+from typing import NamedTuple
 
-from loom_mesh.api.views import CreditView, describe_credits
-from loom_mesh.audit.ledger import add_late_credit
-from loom_mesh.audit.light_client import LightClient
+from loom_mesh.api.views import CreditView
+from loom_mesh.audit.run_readers import verify_block_hash
 from loom_mesh.chain.records import hash_public_key
-from loom_mesh.chain.state import ChainState
 from loom_mesh.cli.formatting import escape_text
 from loom_mesh.cli.options import add_source_options, parse_count, parse_path
-from loom_mesh.cli.sources import open_untrusted_source, require_current_run, select_current_run_id, select_epoch
+from loom_mesh.cli.sources import (
+    open_untrusted_source,
+    read_run_id,
+    select_epoch,
+)
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.node.identity import read_genesis
 
 # A spreadsheet would evaluate a cell that starts here. In many locales, it splits cells at semicolons.
 _FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')
+
+
+class _CreditRange(NamedTuple):
+    run_id: str
+    last_epoch: int
+    last_hash: bytes
+    accounts: list[CreditView]
+    earlier_accounts: list[CreditView]  # Before the first epoch.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,40 +40,35 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     successor_id = None if arguments.run_id else _find_successor_id(arguments)
-    arguments.run_id = select_current_run_id(arguments.source, arguments.run_id)
-    run_id, state, earlier_accounts = _read_credit(arguments)
-    if successor_id not in (None, run_id):  # The run that it continues has been verified first.
+    credit = _read_credit(arguments)
+    if successor_id not in (None, credit.run_id):  # The run that it continues has been verified first.
         arguments.run_id = successor_id
-        _, state, earlier_accounts = _read_credit(arguments)
-    last_epoch = state.epoch
-    earlier_credits = {account.key_hash: account.credit for account in earlier_accounts}
-    accounts = describe_credits(state).nodes
+        credit = _read_credit(arguments)
+    last_epoch, accounts = credit.last_epoch, credit.accounts
+    earlier_credits = {account.key_hash: account.credit for account in credit.earlier_accounts}
     if arguments.key and not (
         accounts := [item for item in accounts if item.key_hash == hash_public_key(arguments.key).hex()]
     ):
         raise ValueError(f"--key {arguments.key[:8].hex()}... has no account at {last_epoch=}")
-    print(f"Credit at epoch {last_epoch}, hash {state.block_hash.hex()}", file=sys.stderr)
+    print(f"Credit at epoch {last_epoch}, hash {credit.last_hash.hex()}", file=sys.stderr)
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["key_hash", "public_key", "name", "credit", "is_banned"])
     for account in accounts:
         name = escape_text(account.name)
-        credit = account.credit - earlier_credits.get(account.key_hash, 0)
+        count = account.credit - earlier_credits.get(account.key_hash, 0)
         name = _FORMULA_START.sub("'", name)
-        writer.writerow([account.key_hash, account.public_key, name, credit, str(account.is_banned).lower()])
+        writer.writerow([account.key_hash, account.public_key, name, count, str(account.is_banned).lower()])
     return 0
 
 
-def _read_credit(arguments: argparse.Namespace) -> tuple[str, ChainState, list[CreditView]]:
-    """Return the run id, the last state of the range, and the accounts before the range."""
-    with open_untrusted_source(arguments) as run:
-        source = require_current_run(run, arguments.source)
-        client, first_epoch = LightClient(source), arguments.first_epoch
-        last_epoch = select_epoch(source, arguments.last_epoch)
+def _read_credit(arguments: argparse.Namespace) -> _CreditRange:
+    with open_untrusted_source(arguments) as reader:
+        first_epoch, last_epoch = arguments.first_epoch, select_epoch(reader, arguments.last_epoch)
         if first_epoch and first_epoch > last_epoch:
             raise ValueError(f"{first_epoch=} is after {last_epoch=}")
-        state = add_late_credit(source, client.read_state(last_epoch))
-        earlier_accounts = describe_credits(client.read_state(first_epoch - 1)).nodes if first_epoch else []
-        return source.rules.genesis.run_id.hex(), state, earlier_accounts
+        last_hash, accounts = verify_block_hash(reader, last_epoch), reader.verify_credits(last_epoch)
+        earlier_accounts = reader.verify_credits(first_epoch - 1, has_late_proofs=False) if first_epoch else []
+        return _CreditRange(reader.header.run_id.hex(), last_epoch, last_hash, accounts, earlier_accounts)
 
 
 def _find_successor_id(arguments: argparse.Namespace) -> str | None:
@@ -72,7 +77,7 @@ def _find_successor_id(arguments: argparse.Namespace) -> str | None:
     if names_epoch or is_url(arguments.source):
         return None
     directory = DataDirectory(parse_path(arguments.source))
-    return read_genesis(directory).run_id.hex() if directory.read_genesis_header().predecessor else None
+    return read_run_id(directory).hex() if directory.read_genesis_header().predecessor else None
 
 
 def _parse_public_key(text: str) -> bytes:

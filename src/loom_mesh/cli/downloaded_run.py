@@ -5,15 +5,15 @@ from collections.abc import Mapping
 
 import msgspec
 
+from loom_mesh.audit.run_readers import create_run_reader
 from loom_mesh.chain.genesis import Predecessor
-from loom_mesh.chain.transition import ChainRules
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import Archive, find_latest_epoch
 from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore
-from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
+from loom_mesh.stored_runs.interface import RunReader
 from loom_mesh.sync.history.run_summary import create_summary, read_summary, verify_released_summary, verify_summary
 
 
@@ -32,9 +32,7 @@ class DownloadedStore(RetiredStore):
         return msgspec.msgpack.encode(self._latest_epoch) if key == "latest_epoch" else super().read_record(key)
 
 
-def open_downloaded_run(
-    resources: contextlib.ExitStack, directory: DataDirectory, run_id: str
-) -> Archive | ReleasedRun | None:
+def open_downloaded_run(resources: contextlib.ExitStack, directory: DataDirectory, run_id: str) -> RunReader | None:
     """Return None unless the node has stored the summaries that link `run_id` to its current run."""
     current = resources.enter_context(directory.open_store(read_only=True))
     earlier, end = open_retired_archives(directory, resources), read_genesis(directory).predecessor
@@ -46,10 +44,10 @@ def open_downloaded_run(
             summary = create_summary(own, end) or b""  # The node has not started, and its own proofs may differ.
         is_selected = end.run_id.hex() == run_id
         if is_selected and (released_genesis := verify_released_summary(summary, end)):
-            return ReleasedRun(released_genesis, store)
+            return create_run_reader(released_genesis, store)
         if not (verified := verify_summary(summary, end)):
             break
         if is_selected:
-            return Archive(ChainRules(verified[0]), store)
+            return create_run_reader(verified[0], store)
         end = verified[0].predecessor
     return None

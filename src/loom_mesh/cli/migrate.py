@@ -6,6 +6,7 @@ import contextlib
 import os
 import platform
 import secrets
+from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -43,6 +44,12 @@ from loom_mesh.stored_runs.genesis_2 import records
 from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
 
 _LOCATION_KEY = "migration_location"
+
+
+@contextlib.contextmanager
+def _open_old_run(directory: DataDirectory, checkpoint: tuple[int, bytes] | None) -> Iterator[Archive | ReleasedRun]:
+    with open_stored_run(directory, checkpoint) as reader:
+        yield getattr(reader, "archive", None) or getattr(reader, "run")  # noqa: B009
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -129,7 +136,7 @@ def _find_better_predecessor(directory: DataDirectory, arguments: argparse.Names
     if (source := directory.find_predecessor()) and (predecessor := read_genesis(directory).predecessor):
         with (
             contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError),
-            open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as run,
+            _open_old_run(source, (predecessor.epoch, predecessor.block_hash)) as run,
         ):
             with directory.open_store() as store:
                 min_epoch = predecessor.epoch + (0 in store.list_snapshots())
@@ -159,7 +166,7 @@ def _create_successor(directory: DataDirectory, arguments: argparse.Namespace) -
         directory if read_recorded_epoch(directory) else _find_better_predecessor(directory, arguments) or directory
     )
     replaced = None if source is directory else read_genesis(directory)
-    with open_stored_run(source, arguments.trusted_checkpoint) as run:
+    with _open_old_run(source, arguments.trusted_checkpoint) as run:
         successor = derive_genesis(run, arguments, replaced)
         predecessor = successor.predecessor
         assert predecessor is not None
@@ -326,7 +333,7 @@ def _follow_successor(directory: DataDirectory, successor: Genesis, arguments: a
         trusted_checkpoint = predecessor.epoch, predecessor.block_hash
         with (
             contextlib.suppress(ChainError, CorruptStoreError, FileNotFoundError, DataError, DataUnavailableError),
-            open_stored_run(source, trusted_checkpoint) as run,
+            _open_old_run(source, trusted_checkpoint) as run,
         ):
             last_epoch = run.read_latest_epoch()
             checkpoint = load_first_checkpoint(run, predecessor, learner, arguments)

@@ -63,8 +63,11 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
 
 
 def select_worker_count(config: RunConfig, device: str, task_count: int) -> int:
+    return count_workers(estimate_memory_needs(config).cpu_node_bytes - _INTERPRETER_BYTES, device, task_count)
+
+
+def count_workers(learner_bytes: int, device: str, task_count: int) -> int:
     if select_backend(device).name == "cuda":
         return 1  # More workers would compete for the memory of one GPU.
-    worker_bytes = estimate_memory_needs(config).cpu_node_bytes
-    process_count = measure_available_memory_bytes() // worker_bytes - 1
+    process_count = measure_available_memory_bytes() // (_INTERPRETER_BYTES + learner_bytes) - 1
     return max(1, min(count_usable_cores(), task_count, process_count))

@@ -2,181 +2,156 @@
 
 import argparse
 import contextlib
-import functools
 import sys
 from collections.abc import Iterator
+from typing import Any
 
-from loom_mesh.api.client import RemoteArchive
-from loom_mesh.api.http_client import fetch_json
-from loom_mesh.audit.learner_setup import create_learner
-from loom_mesh.audit.ledger import ChainSource, load_verified_state
-from loom_mesh.audit.update_pool import LearnerFactory
-from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
-from loom_mesh.chain.records import hash_block
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.api.remote_node import open_remote_run
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.audit.run_readers import create_run_reader, get_genesis_type, verify_block_hash
+from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.downloaded_run import DownloadedStore, open_downloaded_run
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
-from loom_mesh.cli.remote_released_run import RemoteReleasedRun
+from loom_mesh.cli.resources import count_workers
 from loom_mesh.learning.data.urls import is_url, redact_url
-from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
+from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import is_local_store
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
-from loom_mesh.storage.archive import Archive, MissingBlobError, MissingRecordError
+from loom_mesh.storage.archive import MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
-from loom_mesh.stored_runs.genesis_2.records import RELEASED_VERSION
-from loom_mesh.stored_runs.genesis_2.records import Genesis as ReleasedGenesis
-from loom_mesh.stored_runs.genesis_2.released_run import ReleasedRun
+from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.stored_runs.interface import RemoteSource, ReplayOptions, RunReader, TrustedCheckpoint
 
 MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
 
 
-class _DirectoryArchive(Archive):
-    recorded_epoch = 0  # Finalized according to any file of the directory.
-
-
 @contextlib.contextmanager
 def open_any_source(
-    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
-) -> Iterator[ChainSource | ReleasedRun]:
+    location: str, run_id: str | None, trusted_checkpoint: TrustedCheckpoint | None = None
+) -> Iterator[RunReader]:
     """A store that its node wrote in place is trusted, unless `run_id` is given."""
     with contextlib.ExitStack() as resources:
-        source: RemoteArchive | Archive | ReleasedRun
         if is_url(location):
-            source, is_local = _open_url(location, run_id), False
+            reader, is_local = _open_url(location, run_id), False
         else:
-            source, is_local = _open_directory(resources, location, run_id)
-        actual_run_id = get_run_id(source).hex()
+            reader, is_local = _open_directory(resources, location, run_id)
+        actual_run_id = reader.header.run_id.hex()
         if run_id is not None and run_id.lower() != actual_run_id:
             raise ChainError(0, f"{redact_url(location)} holds run {actual_run_id}, expected {run_id=}")
-        _set_checkpoint(source, trusted_checkpoint, is_local)
-        yield source
+        if checkpoint := trusted_checkpoint or _select_checkpoint(reader, is_local):
+            reader.trust_checkpoint(checkpoint)
+        yield reader
 
 
 @contextlib.contextmanager
-def open_untrusted_source(arguments: argparse.Namespace) -> Iterator[ChainSource | ReleasedRun]:
+def open_untrusted_source(arguments: argparse.Namespace) -> Iterator[RunReader]:
     """Trust only the options, or without them a local node's skip. Data that a directory lacks raises OSError."""
-    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+    with open_any_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as reader:
         try:
-            yield source
+            yield reader
         except (MissingBlobError, MissingRecordError) as error:
             advice = "if this node is catching up or holds only part of the history, verify its URL or name an epoch"
-            if isinstance(source, Archive | ReleasedRun) and _is_absent(source, error):
+            if _is_absent(reader, error):
                 raise FileNotFoundError(f"{arguments.source} lacks the data of epoch {error.epoch}; {advice}") from None
             raise ChainError(error.epoch, f"{error.reason}; verify its URL or another node's directory") from None
 
 
-def _is_absent(run: Archive | ReleasedRun, error: MissingBlobError | MissingRecordError) -> bool:
-    """Return whether an intact directory can lack the data."""
+def _is_absent(reader: RunReader, error: MissingBlobError | MissingRecordError) -> bool:
+    """Return whether the source is a directory that can lack the data and be intact."""
+    if isinstance(store := reader.source, RemoteSource):
+        return False
     if isinstance(error, MissingBlobError):
-        return not run.store.has_blob(error.digest)
-    if isinstance(run.store, DownloadedStore):
-        return error.epoch not in run.store.own_epochs
-    return isinstance(run, Archive) and not run.read_first_epoch() < error.epoch <= run.read_latest_epoch()
+        return not store.has_blob(error.digest)
+    if isinstance(store, DownloadedStore):
+        return error.epoch not in store.own_epochs
+    return not reader.read_first_epoch() < error.epoch <= reader.read_latest_epoch()
 
 
-def _select_checkpoint(archive: Archive, trusts_store: bool) -> tuple[int, bytes] | None:
+def _select_checkpoint(reader: RunReader, trusts_store: bool) -> TrustedCheckpoint | None:
     """Return the first entry after a node's skip. Without `trusts_store`, certificates must link it to the genesis."""
-    epoch = archive.read_first_epoch() + 1
-    if epoch == 1 or not (entry := archive.find_entry(epoch)):
+    if (epoch := reader.read_first_epoch() + 1) == 1:
         return None
     try:
-        if trusts_store or can_skip_to_block(
-            archive.rules,
-            archive.rules.create_initial_state(),
-            archive.read_parent_state(entry.block),
-            CertifiedBlock(entry.block, entry.certificate),
-        ):
-            return epoch, hash_block(entry.block)
-        return epoch, load_verified_state(archive, epoch).block_hash
+        block_hash = reader.read_entry(epoch).block_hash
+    except MissingRecordError:
+        return None
+    try:
+        return epoch, block_hash if trusts_store or reader.can_skip_to_epoch(epoch) else verify_block_hash(
+            reader, epoch
+        )
     except MissingRecordError:
         raise FileNotFoundError(
             f"the directory lacks the entries that link {epoch=} to the genesis; use the node's URL or pass "
-            f"--trusted-checkpoint, which is {epoch}:{hash_block(entry.block).hex()} if only your own node wrote the "
-            "directory"
+            f"--trusted-checkpoint, which is {epoch}:{block_hash.hex()} if only your own node wrote the directory"
         ) from None
 
 
-def _set_checkpoint(
-    run: RemoteArchive | Archive | ReleasedRun, checkpoint: tuple[int, bytes] | None, trusts_store: bool
-) -> None:
-    if isinstance(run, ReleasedRun):
-        if checkpoint and run.load_ledger(checkpoint[0]).block_hash != checkpoint[1]:
-            raise ChainError(checkpoint[0], f"the hash is not {checkpoint[1].hex()}")
-    elif checkpoint or isinstance(run, RemoteArchive):
-        run.trusted_checkpoint = checkpoint
-    else:
-        run.trusted_checkpoint = _select_checkpoint(run, trusts_store)
-
-
-def select_current_run_id(location: str, run_id: str | None) -> str | None:
-    """Return the `run_id` for a command that cannot read genesis version 2: by default that of its successor."""
-    if run_id or is_url(location):
-        return run_id
-    with contextlib.ExitStack() as resources:
-        if not isinstance(_open_directory(resources, location, None)[0], ReleasedRun):
-            return None
-        return get_run_id(resources.enter_context(_open_store(DataDirectory(parse_path(location))))).hex()
-
-
-def require_current_run(source: ChainSource | ReleasedRun, location: str) -> ChainSource:
-    if isinstance(source, ReleasedRun):
-        raise ValueError(f"{location} holds a run of genesis version {RELEASED_VERSION}; `loom verify` replays it")
-    return source
+def require_live_run(reader: RunReader, location: str) -> LiveReader:
+    """For the commands that act on a running mesh."""
+    if not isinstance(reader, LiveReader):
+        raise ValueError(f"{redact_url(location)} holds a run of an earlier release; continue it with `loom migrate`")
+    return reader
 
 
 @contextlib.contextmanager
-def open_source(
-    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
-) -> Iterator[ChainSource]:
-    with open_any_source(location, select_current_run_id(location, run_id), trusted_checkpoint) as source:
-        yield require_current_run(source, location)
+def open_live_source(
+    location: str, run_id: str | None, trusted_checkpoint: TrustedCheckpoint | None = None
+) -> Iterator[LiveReader]:
+    """If the default run of a directory is of an earlier release, select its successor."""
+    if not (run_id or is_url(location)):
+        with contextlib.ExitStack() as resources:
+            if not isinstance(_open_directory(resources, location, None)[0], LiveReader):
+                run_id = read_run_id(DataDirectory(parse_path(location))).hex()
+    with open_any_source(location, run_id, trusted_checkpoint) as reader:
+        yield require_live_run(reader, location)
 
 
 @contextlib.contextmanager
 def open_stored_run(
-    directory: DataDirectory, trusted_checkpoint: tuple[int, bytes] | None = None
-) -> Iterator[Archive | ReleasedRun]:
-    with _open_store(directory) as run:
-        _set_checkpoint(run, trusted_checkpoint, is_local_store(directory, directory.store_path))
-        yield run
+    directory: DataDirectory, trusted_checkpoint: TrustedCheckpoint | None = None
+) -> Iterator[RunReader]:
+    with _open_store(directory) as reader:
+        if checkpoint := trusted_checkpoint or _select_checkpoint(
+            reader, is_local_store(directory, directory.store_path)
+        ):
+            reader.trust_checkpoint(checkpoint)
+        yield reader
+
+
+def _read_genesis(directory: DataDirectory) -> Any:
+    return read_json(directory.genesis_path, get_genesis_type(directory.read_genesis_header().version))
+
+
+def read_run_id(directory: DataDirectory) -> bytes:
+    return create_run_reader(_read_genesis(directory), MemoryStore()).header.run_id
 
 
 @contextlib.contextmanager
-def _open_store(directory: DataDirectory) -> Iterator[Archive | ReleasedRun]:
+def _open_store(directory: DataDirectory) -> Iterator[RunReader]:
     # A retired run never catches up.
     recorded_epoch = 0 if directory.is_retired else read_recorded_epoch(directory, counts_last_vote=False)
     with directory.open_store(read_only=True) as store:
-        run: Archive | ReleasedRun
-        if directory.read_genesis_header().version == RELEASED_VERSION:
-            run = ReleasedRun(read_json(directory.genesis_path, ReleasedGenesis), store)
-        else:
-            run = _DirectoryArchive(ChainRules(read_json(directory.genesis_path, Genesis)), store)
-            run.recorded_epoch = recorded_epoch
-        run.read_latest_epoch()
+        reader = create_run_reader(_read_genesis(directory), store)
+        reader.recorded_epoch = recorded_epoch
+        reader.read_latest_epoch()
         if store.is_corrupt:  # A failed query may have hidden later entries.
             raise CorruptStoreError(f"the store in {store.directory} is corrupt; `loom node` replaces it")
-        yield run
+        yield reader
 
 
-def _open_url(url: str, run_id: str | None) -> RemoteArchive | ReleasedRun:
+def _open_url(url: str, run_id: str | None) -> RunReader:
     """Select `run_id` among the runs that the node's own continues."""
-    source = RemoteArchive(url)
-    while run_id and get_run_id(source).hex() != run_id.lower() and (predecessor := source.rules.genesis.predecessor):
-        earlier_url = f"{url.rstrip('/')}/runs/{predecessor.run_id.hex()}"
-        if fetch_json(earlier_url, "/v1/genesis", GenesisHeader).version == RELEASED_VERSION:
-            return RemoteReleasedRun(earlier_url)
-        earlier = RemoteArchive(earlier_url)
-        if get_run_id(earlier) != predecessor.run_id:
+    reader = open_remote_run(url)
+    while run_id and reader.header.run_id.hex() != run_id.lower() and (predecessor := reader.header.predecessor):
+        earlier = open_remote_run(f"{url.rstrip('/')}/runs/{predecessor.run_id.hex()}")
+        if earlier.header.run_id != predecessor.run_id:
             break
-        source = earlier
-    return source
+        reader = earlier
+    return reader
 
 
-def _open_directory(
-    resources: contextlib.ExitStack, location: str, run_id: str | None
-) -> tuple[Archive | ReleasedRun, bool]:
+def _open_directory(resources: contextlib.ExitStack, location: str, run_id: str | None) -> tuple[RunReader, bool]:
     """Among the runs of a migrated directory, select `run_id`, or else the latest that has finalized an epoch.
 
     Without `run_id`, a retired run qualifies only if its store ends where its successor starts.
@@ -189,13 +164,13 @@ def _open_directory(
         )
     run = resources.enter_context(_open_store(directory))
     if run_id:
-        is_current = get_run_id(run).hex() == run_id.lower()
+        is_current = run.header.run_id.hex() == run_id.lower()
         return (None if is_current else _open_retired_run(resources, directory, run_id.lower())) or run, False
     earlier_directory, earlier_run = directory, run
     for _ in directory.path.glob("genesis-*.json"):
         if (
             run.read_latest_epoch() > 0
-            or _get_recorded_epoch(run)
+            or run.recorded_epoch
             or not (predecessor := earlier_directory.find_predecessor())
         ):
             break
@@ -207,9 +182,7 @@ def _open_directory(
     return run, is_local_store(directory, directory.store_path)
 
 
-def _open_retired_run(
-    resources: contextlib.ExitStack, directory: DataDirectory, run_id: str
-) -> Archive | ReleasedRun | None:
+def _open_retired_run(resources: contextlib.ExitStack, directory: DataDirectory, run_id: str) -> RunReader | None:
     """Return the run with the epochs that the node has downloaded, or None if the directory does not continue it.
 
     A restored backup has the genesis of each retired run, but not its store.
@@ -237,53 +210,43 @@ def _open_retired_run(
 
 
 def _open_continued_run(
-    resources: contextlib.ExitStack, directory: DataDirectory, successor: Archive | ReleasedRun
-) -> Archive | ReleasedRun | None:
+    resources: contextlib.ExitStack, directory: DataDirectory, successor: RunReader
+) -> RunReader | None:
     """Return the run of `directory` if `successor` starts from its latest epoch."""
     with contextlib.suppress(CorruptStoreError, FileNotFoundError):
         run = resources.enter_context(_open_store(directory))
-        start = isinstance(successor, Archive) and successor.rules.genesis.predecessor
-        if start and (start.run_id, start.epoch) == (get_run_id(run), run.read_latest_epoch()) and not start.adoption:
+        start, end = successor.header.predecessor, (run.header.run_id, run.read_latest_epoch())
+        if start and (start.run_id, start.epoch) == end and not start.has_adoption:
             return run
     return None
 
 
-def get_run_id(source: ChainSource | ReleasedRun) -> bytes:
-    return (source if isinstance(source, ReleasedRun) else source.rules).genesis.run_id
-
-
-def bind_learner(source: ChainSource, arguments: argparse.Namespace, worker_count: int) -> LearnerFactory:
+def create_replay_options(arguments: argparse.Namespace, worker_count: int = 1) -> ReplayOptions:
     thread_count = None if worker_count == 1 else 1
-    return functools.partial(
-        create_learner,
-        source.rules.genesis.config,
-        arguments.training_data,
-        arguments.device,
-        thread_count,
-        outage_timeout_seconds=MIRROR_OUTAGE_TIMEOUT_SECONDS,
-    )
+    return ReplayOptions(arguments.training_data, arguments.device, thread_count, None, MIRROR_OUTAGE_TIMEOUT_SECONDS)
 
 
-def _get_recorded_epoch(source: ChainSource | ReleasedRun) -> int:
-    return source.recorded_epoch if isinstance(source, _DirectoryArchive) else 0
+def select_replay_workers(reader: RunReader, arguments: argparse.Namespace, task_count: int) -> int:
+    if not (worker_bytes := reader.header.worker_bytes):
+        return 1
+    return arguments.workers or count_workers(worker_bytes, arguments.device, task_count)
 
 
-def read_stored_epoch(source: ChainSource | ReleasedRun) -> int:
+def read_stored_epoch(reader: RunReader) -> int:
     """Return the source's latest epoch, or the later one that it must have according to the trusted checkpoint."""
-    checkpoint = None if isinstance(source, ReleasedRun) else source.trusted_checkpoint
-    return max(source.read_latest_epoch(), checkpoint[0] if checkpoint else 0)
+    return max(reader.read_latest_epoch(), reader.trusted_checkpoint[0] if reader.trusted_checkpoint else 0)
 
 
-def select_epoch(source: ChainSource | ReleasedRun, epoch: int | None, allows_lag: bool = False) -> int:
+def select_epoch(reader: RunReader, epoch: int | None, allows_lag: bool = False) -> int:
     """Return `epoch` if the source has finalized it, or the latest epoch for None.
 
     `allows_lag` accepts a store that is outdated but not empty, as in a slow copy of a running node's directory.
     """
-    if isinstance(source, RemoteArchive) and epoch is not None:  # A node that is catching up names no latest epoch.
+    if epoch is not None and isinstance(reader.source, RemoteSource):  # A lagging node names no latest epoch.
         if epoch:
-            source.read_entry(epoch)
+            reader.read_entry(epoch)
         return epoch
-    finalized_epoch, recorded_epoch = read_stored_epoch(source), _get_recorded_epoch(source)
+    finalized_epoch, recorded_epoch = read_stored_epoch(reader), reader.recorded_epoch
     if recorded_epoch > finalized_epoch and (epoch is None or epoch > finalized_epoch):
         cause = (
             f"the directory records that epoch {recorded_epoch} was finalized, but its store ends at epoch "

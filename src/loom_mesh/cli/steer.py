@@ -13,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
-from loom_mesh.audit.ledger import iterate_ledger, load_verified_state
+from loom_mesh.audit.ledger import iterate_ledger
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.genesis import Genesis
@@ -42,7 +42,7 @@ from loom_mesh.cli.options import (
     parse_index,
     parse_path,
 )
-from loom_mesh.cli.sources import open_source, select_epoch
+from loom_mesh.cli.sources import open_live_source, select_epoch
 from loom_mesh.cli.status import fetch_status
 from loom_mesh.cli.steering_changes import add_change_parsers, describe_change, describe_steering
 from loom_mesh.crypto.keys import NodeKey
@@ -104,8 +104,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _show_state(arguments: argparse.Namespace) -> None:
-    with open_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
-        _print_state(load_verified_state(source, select_epoch(source, None, allows_lag=True)))
+    with open_live_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
+        _print_state(source.verify_state(select_epoch(source, None, allows_lag=True)))
 
 
 def _print_public_key(arguments: argparse.Namespace) -> None:
@@ -154,7 +154,7 @@ def _submit_file(arguments: argparse.Namespace) -> None:
         raise ValueError(f"{arguments.file} was not submitted: {reason}")
     _wait_for_number(directory, steering, functools.partial(read_latest_state, *location), arguments.timeout)
     with open_operator_source(*location) as source:
-        for entry, next_state in iterate_ledger(source, source.read_latest_epoch(), state):
+        for entry, next_state in iterate_ledger(source.archive, source.read_latest_epoch(), state):
             parent, body, state = state, entry.body, next_state
             if state.steering_count >= steering.number:
                 break

@@ -16,7 +16,6 @@ from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.formatting import create_progress_bar
 from loom_mesh.cli.run_checks import check_distinct_addresses, check_same_tokenizer, pin_usable_data
 from loom_mesh.cli.run_file import read_run_config
-from loom_mesh.cli.sources import read_stored_epoch
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.learning.checkpoint import resize_forecasts
 from loom_mesh.learning.data.dataset import DataLocations
@@ -33,7 +32,7 @@ def derive_genesis(run: Archive | ReleasedRun, arguments: argparse.Namespace, re
 
     `replaced` is an earlier successor of `run` that has finalized nothing. It supplies the default settings.
     """
-    epoch = read_stored_epoch(run)
+    epoch = max(run.read_latest_epoch(), (getattr(run, "trusted_checkpoint", None) or [0])[0])
     if isinstance(run, ReleasedRun):
         inheritance = inherit_released_run(run.genesis, run.load_ledger(epoch))
     else:

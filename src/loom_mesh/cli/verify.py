@@ -4,24 +4,19 @@ import argparse
 import contextlib
 import time
 
-from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME, compute_exported_root, read_certified_hashes
+from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME
 from loom_mesh.audit.export_files import check_export_files
-from loom_mesh.audit.ledger import ChainSource
-from loom_mesh.audit.light_client import LightClient
-from loom_mesh.audit.verify import Verification, check_snapshots, verify_chain
-from loom_mesh.chain.config import RunConfig
+from loom_mesh.audit.run_readers import verify_block_hash, verify_certified_hashes
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
-from loom_mesh.cli.resources import select_worker_count
 from loom_mesh.cli.sources import (
-    bind_learner,
-    get_run_id,
+    create_replay_options,
     open_any_source,
     open_untrusted_source,
-    require_current_run,
     select_epoch,
+    select_replay_workers,
 )
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import load_tokenizer_definition
@@ -30,9 +25,7 @@ from loom_mesh.learning.data.tokenizer_proof import verify_tokenizer_proof
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file
 from loom_mesh.learning.exported_weights import load_exported_weights
-from loom_mesh.storage.archive import Archive
-from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer, ReleasedRun
-from loom_mesh.stored_runs.interface import ExportCertificate, ReplayOptions
+from loom_mesh.stored_runs.interface import ExportCertificate, ReplaySummary, RunHeader, RunReader
 from loom_mesh.stored_runs.progress import ProgressLog
 
 
@@ -45,23 +38,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     if arguments.model:
         return _verify_model(arguments)
-    start_time, worker_count = time.monotonic(), 1
-    with open_untrusted_source(arguments) as source:
-        last_epoch = select_epoch(source, arguments.last_epoch)
+    start_time = time.monotonic()
+    with open_untrusted_source(arguments) as reader:
+        last_epoch = select_epoch(reader, arguments.last_epoch)
         if last_epoch == 0:
-            return _verify_finished_successor(source, arguments)
-        if isinstance(source, ReleasedRun):
-            run_id, result = source.genesis.run_id, _verify_released_run(source, arguments, last_epoch)
-        else:
-            genesis = source.rules.genesis
-            task_count = last_epoch * genesis.plan.group_count
-            worker_count = arguments.workers or select_worker_count(genesis.config, arguments.device, task_count)
-            run_id, result = genesis.run_id, _verify_run(source, arguments, last_epoch, worker_count)
+            return _verify_finished_successor(reader, arguments)
+        worker_count = select_replay_workers(reader, arguments, last_epoch * reader.header.group_count)
+        result = _replay_run(reader, arguments, last_epoch, worker_count)
     print_fields(
         [
-            ("Run id", run_id.hex()),
-            ("Checkpoint", f"epoch {result.last_epoch}, hash {result.last_hash.hex()}"),
-            ("Verified", f"{result.last_epoch} certificates and weights roots"),
+            ("Run id", reader.header.run_id.hex()),
+            ("Checkpoint", f"epoch {last_epoch}, hash {result.block_hash.hex()}"),
+            ("Verified", f"{last_epoch} certificates and weights roots"),
             ("Replayed", f"{result.update_count} updates and {result.slice_count} merged slices, bit-exactly"),
             ("Time", f"{format_duration(time.monotonic() - start_time)} with {worker_count=}"),
         ]
@@ -69,44 +57,32 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _verify_finished_successor(source: ChainSource | ReleasedRun, arguments: argparse.Namespace) -> int:
+def _verify_finished_successor(reader: RunReader, arguments: argparse.Namespace) -> int:
     """The successor of a finished run never gets a block, so its genesis and its weights are its whole chain."""
-    if isinstance(source, ReleasedRun) or not (genesis := source.rules.genesis).inherited_state.is_finished:
+    header = reader.header
+    if not (header.is_finished and header.predecessor):
         raise ValueError(f"{redact_url(arguments.source)} has no finalized epoch to verify")
-    assert genesis.predecessor is not None
-    _, weights_root = read_certified_hashes(source, 0)
-    learner, predecessor = bind_learner(source, arguments, 1)(), genesis.predecessor
-    checkpoint = source.read_nearest_snapshot(learner, 0).checkpoint
-    if source.rules.hash_checkpoint(learner, checkpoint) != weights_root:
-        raise ChainError(0, f"the weights do not match weights_root={weights_root.hex()}")
+    reader.load_weights(0, create_replay_options(arguments), create_progress_bar)
     print_fields(
         [
-            ("Run id", genesis.run_id.hex()),
-            ("Checkpoint", f"epoch 0, hash {genesis.run_id.hex()}"),
+            ("Run id", header.run_id.hex()),
+            ("Checkpoint", f"epoch 0, hash {header.run_id.hex()}"),
             ("Verified", "the weights root of the genesis; the run had finished before its migration"),
-            ("Replayed", f"nothing; --run-id {predecessor.run_id.hex()} replays the earlier run"),
+            ("Replayed", f"nothing; --run-id {header.predecessor.run_id.hex()} replays the earlier run"),
         ]
     )
     return 0
 
 
-def _verify_run(source: ChainSource, arguments: argparse.Namespace, last_epoch: int, worker_count: int) -> Verification:
-    if isinstance(source, Archive):
-        check_snapshots(source, last_epoch)
+def _replay_run(reader: RunReader, arguments: argparse.Namespace, last_epoch: int, worker_count: int) -> ReplaySummary:
     progress_log = ProgressLog("replayed up to epoch %d of %d", last_epoch)  # Without a terminal, there is no bar.
     with create_progress_bar("Replaying", range(last_epoch)) as progress_bar:
-        result = verify_chain(
-            source,
-            bind_learner(source, arguments, worker_count),
-            last_epoch=last_epoch,
-            worker_count=worker_count,
-            on_epoch=progress_log.report_epoch if progress_bar.disable else lambda _: progress_bar.update(),
+        on_epoch = progress_log.report_epoch if progress_bar.disable else lambda _: progress_bar.update()
+        result = reader.replay_epochs(
+            last_epoch, create_replay_options(arguments, worker_count), worker_count, on_epoch
         )
-    if result.failures:
-        reason = "; ".join(failure.reason for failure in result.failures)
-        raise (result.failures[0].group is None and result.record_error) or ChainError(result.failures[0].epoch, reason)
-    if arguments.trusted_checkpoint and LightClient(source).read_state(last_epoch).block_hash != result.last_hash:
-        raise ChainError(last_epoch, f"hash {result.last_hash.hex()} is not on the chain of --trusted-checkpoint")
+    if arguments.trusted_checkpoint and verify_block_hash(reader, last_epoch) != result.block_hash:
+        raise ChainError(last_epoch, f"hash {result.block_hash.hex()} is not on the chain of --trusted-checkpoint")
     return result
 
 
@@ -114,26 +90,23 @@ def _verify_model(arguments: argparse.Namespace) -> int:
     certificate = read_json(arguments.model / CERTIFICATE_FILE_NAME, ExportCertificate)
     if not arguments.run_id and _has_migrated_run(arguments.source, certificate.run_id):
         arguments = argparse.Namespace(**vars(arguments) | {"run_id": certificate.run_id})
-    with open_untrusted_source(arguments) as run:
-        source = require_current_run(run, arguments.source)
-        genesis, epoch = source.rules.genesis, certificate.epoch
-        if certificate.run_id in map(bytes.hex, genesis.ancestor_run_ids) and not arguments.run_id:
+    with open_untrusted_source(arguments) as reader:
+        header, epoch = reader.header, certificate.epoch
+        if certificate.run_id in map(bytes.hex, header.ancestor_run_ids) and not arguments.run_id:
             raise ValueError(f"the export is of a run that was migrated; pass --run-id {certificate.run_id}")
-        block_hash, weights_root = read_certified_hashes(source, select_epoch(source, epoch))
-    if (certificate.run_id, certificate.hash) != (genesis.run_id.hex(), block_hash.hex()):
+        block_hash, weights_root = verify_certified_hashes(reader, select_epoch(reader, epoch))
+    if (certificate.run_id, certificate.hash) != (header.run_id.hex(), block_hash.hex()):
         raise ChainError(epoch, f"the certificate names another run or hash than {block_hash.hex()}")
     weights_hash = hash_weights_file(arguments.model / WEIGHTS_FILE_NAME)
     try:
-        weights = load_exported_weights(genesis.config.model, DataConfig("shards", str(arguments.model)), weights_hash)
-        if compute_exported_root(genesis, certificate, weights) != weights_root:
+        weights = load_exported_weights(header.model, DataConfig("shards", str(arguments.model)), weights_hash)
+        if reader.compute_exported_root(certificate, weights) != weights_root:
             raise ValueError(f"they do not match weights_root={weights_root.hex()}")
     except ValueError as error:
         raise ChainError(epoch, f"{arguments.model} does not hold the weights of this epoch: {error}") from None
-    json_files = create_json_files(
-        genesis.config.model, genesis.config.data, _load_tokenizer(genesis.config, certificate, arguments)
-    )
+    json_files = create_json_files(header.model, header.data, _load_tokenizer(header, certificate, arguments))
     try:
-        check_export_files(arguments.model, genesis.config.model, json_files)
+        check_export_files(arguments.model, header.model, json_files)
     except (ValueError, RecursionError) as error:
         raise ChainError(epoch, f"{arguments.model} is not the export of this epoch: {error}") from None
     checkpoint = f"epoch {epoch}, hash {certificate.hash}"
@@ -146,7 +119,7 @@ def _has_migrated_run(location: str, run_id: str) -> bool:
     if is_url(location):
         return False
     with open_any_source(location, None) as default_run:
-        if get_run_id(default_run).hex() == run_id:
+        if default_run.header.run_id.hex() == run_id:
             return False
     with contextlib.suppress(ChainError, FileNotFoundError), open_any_source(location, run_id):
         return True
@@ -154,20 +127,10 @@ def _has_migrated_run(location: str, run_id: str) -> bool:
 
 
 def _load_tokenizer(
-    config: RunConfig, certificate: ExportCertificate, arguments: argparse.Namespace
+    header: RunHeader, certificate: ExportCertificate, arguments: argparse.Namespace
 ) -> TokenizerDefinition:
     if not certificate.tokenizer_proof:
-        return load_tokenizer_definition(config.data, config.model.vocabulary_size, arguments.training_data)
-    if (tokenizer := verify_tokenizer_proof(config.data, certificate.tokenizer_proof)) is None:
+        return load_tokenizer_definition(header.data, header.model.vocabulary_size, arguments.training_data)
+    if (tokenizer := verify_tokenizer_proof(header.data, certificate.tokenizer_proof)) is None:
         raise ChainError(certificate.epoch, "the certificate's tokenizer_proof does not match the run's data")
     return tokenizer
-
-
-def _verify_released_run(run: ReleasedRun, arguments: argparse.Namespace, last_epoch: int) -> Verification:
-    epochs = ReleasedReplayer(run, ReplayOptions(arguments.training_data, arguments.device)).replay_epochs(last_epoch)
-    result = Verification(last_epoch, run.genesis.run_id)
-    for _, replayed in zip(create_progress_bar("Replaying", range(last_epoch)), epochs, strict=True):
-        result.last_hash = replayed.block_hash
-        result.update_count += replayed.update_count
-        result.slice_count += replayed.slice_count
-    return result

@@ -48,6 +48,7 @@ from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
+from loom_mesh.stored_runs.interface import ReplayOptions
 
 logger = logging.getLogger(__name__)
 
@@ -221,7 +222,9 @@ class _NodeProcess:
             api_url, monitor = None, Monitor(self._core, environment.learner, self._core.survey_losses)
             await cleanup.enter_async_context(monitor.follow_tip(self._options.loss_interval_epochs))
             if self._options.api_address is not None:
-                server = serve_api(monitor, self._options.api_address, self._create_learner)
+                options, cache_path = self._options, self._directory.mirror_cache_path
+                replay_options = ReplayOptions(options.data_location, options.device, options.thread_count, cache_path)
+                server = serve_api(monitor, self._options.api_address, replay_options)
                 api_url = f"http://{format_address(await cleanup.enter_async_context(server))}"
             identity = settings.key.public_key.hex(), self._core.archive.rules.genesis.run_id.hex()
             info = RuntimeInfo(os.getpid(), format_address(udp_socket.local_address), api_url, *identity)

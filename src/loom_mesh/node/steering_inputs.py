@@ -6,7 +6,9 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.api.client import RemoteArchive
+from loom_mesh.api.remote_node import RemoteNode
+from loom_mesh.audit.remote_archive import RemoteArchive
+from loom_mesh.audit.summaries import summarize_genesis
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import AdoptWeights, Steering
 from loom_mesh.chain.steering import find_upcoming_adoption
@@ -28,7 +30,7 @@ def obtain_adopted_checkpoint(archive: Archive, learner: Learner, change: AdoptW
         return archive.read_adopted_checkpoint(learner, change)
 
     def download_checkpoint() -> Checkpoint:
-        remote = RemoteArchive(change.url, archive.rules)
+        remote = RemoteArchive(archive.rules, summarize_genesis(archive.rules.genesis), RemoteNode(change.url))
         return remote.read_checkpoint(learner, change.source_epoch, change.weights_root)
 
     if not change.url:

@@ -43,17 +43,18 @@ def open_token_streams(
 ) -> Sequence[TokenStream]:
     """Return one stream for each component. A location in `options` is only a candidate for steered data."""
     locations, timeout = options.data_location, options.outage_timeout_seconds
+    config = convert_data_config(data) if is_steered else options.moved_data or convert_data_config(data)
     if is_steered:
         locations = dataset.StoredLocations(dataset.list_overrides(locations))
     return dataset.open_token_streams(
-        convert_data_config(data), vocabulary_size, locations, options.cache_directory, timeout, timeout * is_steered
+        config, vocabulary_size, locations, options.cache_directory, timeout, timeout * is_steered
     )
 
 
 def load_initial_weights(
     model: msgspec.Struct, data: msgspec.Struct, weights_hash: str, options: ReplayOptions
 ) -> dict[str, FloatArray]:
-    configs = convert_model_config(model), convert_data_config(data)
+    configs = convert_model_config(model), options.moved_data or convert_data_config(data)
     return WeightsSource(*configs, weights_hash, options.data_location, options.cache_directory).load_weights()
 
 

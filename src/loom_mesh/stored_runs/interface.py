@@ -104,6 +104,7 @@ class ReplayOptions(NamedTuple):
     thread_count: int | None = None
     cache_directory: Path | None = None
     outage_timeout_seconds: float = 0.0
+    moved_data: DataConfig | None = None  # Replaces the data of the genesis, whose content it must have.
 
 
 class ReplaySummary(NamedTuple):
@@ -195,6 +196,8 @@ class RunReader(Protocol):
     """Methods raise ChainError for invalid or missing data, and UnsupportedReadError for what a format lacks."""
 
     source: RunSource
+    trusted_checkpoint: TrustedCheckpoint | None  # Set by `trust_checkpoint`.
+    recorded_epoch: int  # The caller sets it if the files beside a store show a later finalized epoch than its own.
 
     @property
     def header(self) -> RunHeader: ...
@@ -238,6 +241,10 @@ class RunReader(Protocol):
         """It opens the training data at its first step."""
 
     # These methods verify the source.
+
+    @property
+    def verified_epoch(self) -> int:
+        """The latest epoch that the reader has verified so far."""
 
     def trust_checkpoint(self, checkpoint: TrustedCheckpoint) -> None:
         """Reject every history that lacks `checkpoint`."""

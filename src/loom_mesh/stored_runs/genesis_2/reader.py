@@ -89,6 +89,8 @@ class Genesis2Reader:
         self.run = (
             RemoteReleasedRun(genesis, source) if isinstance(source, RemoteSource) else ReleasedRun(genesis, source)
         )
+        self.trusted_checkpoint: TrustedCheckpoint | None = None
+        self.recorded_epoch = self.verified_epoch = 0
         self.header = RunHeader(
             run_id=genesis.run_id,
             version=genesis.version,
@@ -139,6 +141,7 @@ class Genesis2Reader:
         epoch, block_hash = checkpoint
         if self.run.load_ledger(epoch).block_hash != block_hash:
             raise ChainError(epoch, f"the hash is not {block_hash.hex()}")
+        self.trusted_checkpoint, self.verified_epoch = checkpoint, max(epoch, self.verified_epoch)
 
     def can_skip_to_epoch(self, epoch: int) -> bool:
         return False
@@ -148,6 +151,7 @@ class Genesis2Reader:
             return None
         ledger = self.run.load_ledger(epoch - 1)
         ledger.verify_entry(entry := self.run.read_entry(epoch))
+        self.verified_epoch = max(epoch, self.verified_epoch)
         return _summarize_entry(entry)
 
     def verify_credits(self, epoch: int, has_late_proofs: bool = True) -> list[CreditView]:

@@ -6,9 +6,11 @@ import math
 import tempfile
 from pathlib import Path
 
-from loom_mesh.api.client import MeshClient, RemoteArchive
+from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import ApiError
+from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.audit.learner_setup import create_learner
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.verify import verify_chain
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.data.bigram import compute_bigram_loss
@@ -30,7 +32,7 @@ def evaluate_chain(image: NodeImage, url: str, epochs: range, last_epoch: int, w
     losses, weights_failure = _compute_losses(image, url, epochs, worker_count)
     learner_factory = functools.partial(create_learner, genesis.config, device="cpu", thread_count=1)
     verification = verify_chain(
-        RemoteArchive(url),
+        LiveReader(genesis, RemoteNode(url)).archive,
         learner_factory,
         last_epoch=last_epoch,
         replayed_epochs=epochs,

@@ -8,28 +8,12 @@ from numpy.typing import NDArray
 
 from loom_mesh.crypto.blob_tree import Buffer, build_index_over_digests, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes
-from loom_mesh.errors import ChainError
 from loom_mesh.exact.interface import FloatArray
-from loom_mesh.stored_runs.genesis_4.audit.light_client import LedgerSource, LightClient
 from loom_mesh.stored_runs.genesis_4.chain.genesis import Genesis
 from loom_mesh.stored_runs.genesis_4.learning.checkpoint import CheckpointCodec, list_tensor_types
 from loom_mesh.stored_runs.genesis_4.learning.interface import Checkpoint
 from loom_mesh.stored_runs.genesis_4.learning.matrices import list_matrices
 from loom_mesh.stored_runs.interface import ExportCertificate
-
-CERTIFICATE_FILE_NAME = "certificate.json"
-
-
-def read_certified_hashes(source: LedgerSource, epoch: int) -> tuple[bytes, bytes]:
-    """Return the verified hash and weights root of `epoch`. Only a successor's genesis holds a weights root."""
-    client = LightClient(source)  # It checks the trusted checkpoint, also for epoch 0.
-    if epoch:
-        entry, state = client.read_epoch(epoch)
-        return state.block_hash, entry.block.weights_root
-    genesis = source.rules.genesis
-    if not genesis.predecessor:
-        raise ChainError(0, "no block certifies the initial weights")
-    return genesis.run_id, genesis.predecessor.weights_root
 
 
 def create_export_certificate(genesis: Genesis, checkpoint: Checkpoint, block_hash: str) -> ExportCertificate:
