@@ -181,8 +181,11 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The API omitted expired accounts](expired-credit-omitted.md)
 - [A name could put a formula into the credit table](formula-after-semicolon.md)
 - [A node that was stopped on a full disk lost credit](full-disk-loses-results.md)
+- [A kill just after a task lost its credit](kill-before-result-sync.md)
+- [A leaver of a finished run took its late credit with it](late-credit-not-handed-over.md)
 - [Each request for credit verified all late proofs](late-proofs-verified-per-request.md)
 - [A leaver forfeited its last tasks](leaver-forfeits-credit.md)
+- [A leaver that was killed after its last task lost that credit](leaver-killed-after-last-task.md)
 - [A migration dropped open credit](migration-open-credit.md)
 - [`loom steer remove` dropped the open credit of the removed node](removal-drops-open-credit.md)
 - [Nodes disagreed on the credit of a retired run](retired-run-late-proofs.md)

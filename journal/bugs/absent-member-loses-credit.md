@@ -29,3 +29,5 @@ three hours or more.
 **Result.** On real processes, a killed node had credit 20 for 23 tasks, and 23 after it returned 80 epochs later.
 
 **Tests.** `tests/membership/test_simulated_credit.py`, `tests/chain/test_result_proofs.py`.
+
+In protocol 3, [one table](../open-credit-table.md) replaces these records.

@@ -30,3 +30,5 @@ they have exchanged their proofs.
 **Result.** On real processes, a killed member had credit 15 for 18 tasks, and 18 once it returned, after the end and after a migration.
 
 **Tests.** `tests/chain/test_open_credit.py`, `tests/membership/test_late_credit.py`, `tests/api/test_late_proofs.py`.
+
+In protocol 3, [one table](../open-credit-table.md) replaces these records.

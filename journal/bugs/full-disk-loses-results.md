@@ -24,3 +24,5 @@ start merges them with the stored ones, also those of retired runs.
 
 **Tests.** `test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks` in `tests/membership/test_late_credit.py`, and
 `tests/storage/test_stores.py`.
+
+Since protocol 3, the node writes that file [after every task](kill-before-result-sync.md).

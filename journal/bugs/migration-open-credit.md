@@ -44,3 +44,9 @@ forfeits its open credit, as it does in a run without a migration: up to five ep
 
 **Tests.** `tests/chain/test_open_credit.py`, with an expected failure for unprovable tasks, and `tests/membership/test_late_credit.py`. Three tests had required unproven credit for provable
 tasks. The model in `tests/chain/test_successor.py` now proves them and compares exact totals, and the two others use tasks without a commitment.
+
+## Tasks without a commitment
+
+**Fix (protocol 3).** A migration credits nothing without a proof, and the expected failure is gone. An honest member loses the open tasks that
+have no commitment: those whose [commitment](missing-commitments.md) no block holds yet, and those of protocol 1 whose period has no receipt.
+See [the table of open credit](../open-credit-table.md).

@@ -34,3 +34,6 @@ protocol 2 could prove it. The archive now takes the nearest later result that c
 
 **Tests.** `tests/chain/test_upgrade_credit.py` and `tests/membership/test_late_credit.py`. The period without a receipt is a strict expected
 failure, `test_node_that_an_upgrade_deregisters_proves_its_last_tasks_after_their_periods` in `tests/chain/test_open_credit.py`.
+
+Since protocol 3, [an upgrade ends the run](../one-live-protocol.md) and deregisters nobody, so this mechanism and its tests are gone.
+Its commitments stay provable in a successor.

@@ -1,4 +1,4 @@
-"""Decides which departures a block of protocol 2 applies, so that the remaining registry can finalize the next one."""
+"""Decides which departures a block applies, so that the remaining registry can finalize the next one."""
 
 from collections.abc import Sequence, Set
 from typing import NamedTuple

@@ -54,7 +54,7 @@ def poll_peers(genesis: Genesis, peers: Sequence[Contact]) -> dict[bytes, int]:
 
 
 def query_invitation(genesis: Genesis, peers: Sequence[Contact], query: InvitationQuery) -> InvitationReport | None:
-    """Return the most frequent report, or None without any. Release 0.2.0 sends none."""
+    """Return the most frequent report, or None without any."""
     reports = _collect_replies(genesis, peers, query, InvitationReport).values()
     return statistics.mode(reports) if reports else None
 
