@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.audit.summaries import summarize_predecessor
 from loom_mesh.cli.files import write_json
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
@@ -36,7 +37,9 @@ def replace_store_by_downloads(directory, missing_key=None, keeps_genesis=False)
     predecessor = read_genesis(directory).predecessor
     retired_run = DataDirectory(directory.path, predecessor.run_id)
     with contextlib.ExitStack() as resources:
-        summary = create_summary(open_retired_archives(directory, resources)[predecessor.run_id], predecessor)
+        summary = create_summary(
+            open_retired_archives(directory, resources)[predecessor.run_id], summarize_predecessor(predecessor)
+        )
         database = resources.enter_context(contextlib.closing(sqlite3.connect(retired_run.store_path / DATABASE_NAME)))
         rows = database.execute("SELECT key, value FROM records WHERE key LIKE 'entry/%' OR key LIKE 'state/%'")
         records = {key: value for key, value in rows if key != missing_key}

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
 from loom_mesh.audit.learner_setup import create_learner
-from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, Steering, list_part_digests
@@ -257,7 +256,7 @@ def test_successor_node_serves_the_retired_run(stored_chain, run_loom, continue_
     url = start_api(continue_chain(stored_chain))
     archives = open_retired_archives(stored_chain.directory, resources)
     stored_chain.find_retired_run = lambda run_id: RetiredRunView(
-        LiveReader(archives[run_id].rules.genesis, archives[run_id].store),
+        archives[run_id],
         last_state.epoch,
         last_state.history_peaks,
         lambda *_: False,

@@ -18,6 +18,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 from tests.node.test_status_reporter import submit_change
 from tests.sync.test_old_epochs import store_initial_weights
+from tests.sync.test_retired_runs import open_reader
 
 
 def start_simulation(final_epoch=None, node_count=6, **settings):
@@ -52,7 +53,7 @@ def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, lat
     for _ in old.hosts[founder_count:]:
         simulation.admit_host()
     for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
-        host.retired_archives = {old.genesis.run_id: old_host.process.core.archive}
+        host.retired_archives = {old.genesis.run_id: open_reader(old_host)}
         store_initial_weights(simulation, learner, host)
     return simulation
 
@@ -169,7 +170,9 @@ def test_all_nodes_serve_the_late_proofs_of_a_retired_run_that_its_successor_inh
     simulation = migrate_simulation(monkeypatch, old, late_proofs=tuple(proofs))
     cores = simulation.hosts[1].process.core, simulation.admit_host().process.core
     assert simulation.run_until(lambda: cores[1].find_retired_run(old.genesis.run_id), 600)
-    assert [core.find_retired_run(old.genesis.run_id).archive.read_late_proofs() for core in cores] == [proofs] * 2
+    assert [core.find_retired_run(old.genesis.run_id).reader.archive.read_late_proofs() for core in cores] == [
+        proofs
+    ] * 2
 
 
 @pytest.mark.parametrize("is_migrated", [False, True])

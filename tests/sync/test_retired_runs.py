@@ -8,18 +8,21 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api import chain_routes
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.audit.run_readers import create_run_reader
+from loom_mesh.audit.summaries import summarize_predecessor
 from loom_mesh.chain.genesis import Predecessor, create_genesis
 from loom_mesh.chain.records import ExpiredAccount, hash_public_key
 from loom_mesh.cli.sources import open_any_source, open_stored_run
-from loom_mesh.migration import released_archive
-from loom_mesh.migration.released_archive import ReleasedArchive
+from loom_mesh.crypto.signatures import BLS
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.storage.retired_store import RetiredStore
 from loom_mesh.stored_runs.genesis_2 import records
-from loom_mesh.stored_runs.genesis_2.released_run import ReleasedReplayer
-from loom_mesh.stored_runs.interface import ReplayOptions
-from loom_mesh.sync.history import released_ledger, run_summary
+from loom_mesh.stored_runs.interface import ReplayOptions, RunLink
+from loom_mesh.sync.history import linked_replica, retired_run, run_summary
 from loom_mesh.sync.history.pieces import PieceKey
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.simulator import mesh
@@ -30,14 +33,28 @@ from tests.sync.test_long_chain import start_mesh, wait_for_registration
 from tests.sync.test_old_epochs import replace_founders, store_initial_weights
 
 LAST_EPOCH = 40
+RELEASED_RUNS = Path(__file__).parents[1] / "cli/released_runs"
+
+
+def open_reader(host):
+    rules = host.process.core.archive.rules
+    return LiveReader(rules.genesis, host.disk, rules.scheme)
 
 
 def create_predecessor(old, epoch=None):
     epoch = epoch or LAST_EPOCH
     assert old.run_until(lambda: all(host.process.core.tip.state.epoch >= epoch for host in old.hosts))
     learner = HashLearner(old.config.checkpoint_bytes)
-    weights_root = start_mesh(0).rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
-    return Predecessor(old.genesis.run_id, epoch, old.monitor.chain[epoch].state.block_hash, weights_root, ())
+    rules = start_mesh(0).rules
+    weights_root = rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
+    return Predecessor(
+        old.genesis.run_id,
+        epoch,
+        old.monitor.chain[epoch].state.block_hash,
+        weights_root,
+        (),
+        rules.genesis.inherited_state,
+    )
 
 
 def migrate_mesh(monkeypatch, old, holder_count=4):
@@ -46,7 +63,7 @@ def migrate_mesh(monkeypatch, old, holder_count=4):
     simulation = start_mesh(0)
     for old_host, host in zip(old.hosts, simulation.hosts, strict=True):
         if host.index < holder_count:
-            host.retired_archives = old_host.retired_archives | {old.genesis.run_id: old_host.process.core.archive}
+            host.retired_archives = old_host.retired_archives | {old.genesis.run_id: open_reader(old_host)}
         store_initial_weights(simulation, HashLearner(old.config.checkpoint_bytes), host)
     assert simulation.run_to_epoch(2)
     return simulation
@@ -54,7 +71,7 @@ def migrate_mesh(monkeypatch, old, holder_count=4):
 
 def count_min_holders(hosts, old):
     runs = filter(None, (host.process.core.find_retired_run(old.genesis.run_id) for host in hosts))
-    archives = [run.archive for run in runs]
+    archives = [run.reader.archive for run in runs]
 
     def holds_epoch(archive, epoch):
         entry = archive.find_entry(epoch)
@@ -96,7 +113,9 @@ def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):
 def test_newcomer_lacks_history_until_it_holds_the_retired_run_despite_false_summaries(monkeypatch):
     old = start_mesh(LAST_EPOCH)
     simulation = migrate_mesh(monkeypatch, old)
-    false_summary = run_summary.create_summary(old.hosts[0].process.core.archive, create_predecessor(old, 20))
+    false_summary = run_summary.create_summary(
+        open_reader(old.hosts[0]), summarize_predecessor(create_predecessor(old, 20))
+    )
     for host in simulation.hosts[1:]:
         host.process.core.services.sync._retired_run._summary_chunks = run_summary.split_summary(false_summary)
     assert wait_for_registration(simulation, joiner := simulation.admit_host())
@@ -107,54 +126,88 @@ def test_newcomer_lacks_history_until_it_holds_the_retired_run_despite_false_sum
 @pytest.mark.parametrize("field", ["genesis", "last_block", "history_peaks"])
 def test_summary_with_an_altered_field_is_refused(field):
     old = start_mesh(4)
-    archive, predecessor = old.hosts[0].process.core.archive, create_predecessor(old, 4)
-    data = run_summary.create_summary(archive, predecessor)
-    assert run_summary.verify_summary(data, predecessor) == (old.genesis, old.monitor.chain[4].state.history_peaks)
+    end = summarize_predecessor(create_predecessor(old, 4))
+    data = run_summary.create_summary(open_reader(old.hosts[0]), end)
+    run = run_summary.open_summary(data, end, MemoryStore())
+    assert (run.reader.genesis, run.history_peaks) == (old.genesis, old.monitor.chain[4].state.history_peaks)
     values = {
         "genesis": msgspec.msgpack.encode(replace(old.genesis, seed=b"other"), order="deterministic"),
         "last_block": None,
         "history_peaks": old.monitor.chain[2].state.history_peaks,
     }
     altered = replace(msgspec.msgpack.decode(data, type=run_summary._RunSummary), **{field: values[field]})
-    assert run_summary.verify_summary(msgspec.msgpack.encode(altered), predecessor) is None
+    assert run_summary.open_summary(msgspec.msgpack.encode(altered), end, MemoryStore()) is None
 
 
-def read_released_archive(tmp_path, successor_rules):
-    source = Path(__file__).parents[1] / "cli/released_runs/direct_exchange"
-    with open_stored_run(DataDirectory(shutil.copytree(source, tmp_path / "node"))) as run:
-        ledger = run.load_ledger(run.read_latest_epoch())
-        end = Predecessor(ledger.run_id, ledger.epoch, ledger.block_hash, bytes(32), ())
-        archive = ReleasedArchive(successor_rules, MemoryStore(), run.genesis, end)
-        for epoch in range(1, ledger.epoch + 1):
-            archive.write_values({f"entry/{epoch}": run.read_entry(epoch)})
-            archive.write_values({}, [run.store.read_blob(item.digest) for item in archive.read_entry(epoch).manifest])
-    return archive
+def test_summary_that_release_0_3_0_has_stored_opens(tmp_path):
+    directory = DataDirectory(shutil.copytree(RELEASED_RUNS / "successor/node0", tmp_path / "node"))
+    with open_stored_run(directory) as successor:
+        end = successor.header.predecessor
+        store = RetiredStore(end.run_id, successor.source, {})
+        assert run_summary.open_summary(run_summary.read_summary(store), end, store).reader.header.run_id == end.run_id
 
 
-def continue_released_run(monkeypatch, tmp_path, holder_count):
-    """Return the successor, and the old archive of each holder."""
+def copy_released_run(tmp_path, name="direct_exchange", last_epoch=None):
+    """Return a reader of a `MemoryStore` with the entries and deltas."""
+    store = MemoryStore()
+    with open_stored_run(DataDirectory(shutil.copytree(RELEASED_RUNS / name, tmp_path / "node"))) as run:
+        for entry in map(run.read_entry, range(1, (last_epoch or run.read_latest_epoch()) + 1)):
+            values = {f"entry/{entry.epoch}": entry.encoded_entry, "latest_epoch": msgspec.msgpack.encode(entry.epoch)}
+            store.write_batch(values, map(run.source.read_blob, entry.part_digests))
+        return create_run_reader(run.genesis, store)
+
+
+def continue_released_run(monkeypatch, tmp_path, holder_count, **options):
+    """Return the successor, and the reader of each holder."""
     old = start_mesh(1)
-    archives = [read_released_archive(tmp_path / str(index), old.rules) for index in range(holder_count)]
-    run_id, epoch, block_hash = archives[0].released_genesis.run_id, archives[0].last_epoch, archives[0].last_hash
-    predecessor = replace(create_predecessor(old, 1), run_id=run_id, epoch=epoch, block_hash=block_hash)
+    readers = [copy_released_run(tmp_path / str(index), **options) for index in range(holder_count)]
+    run_id, last = readers[0].header.run_id, readers[0].read_entry(readers[0].read_latest_epoch())
+    predecessor = replace(create_predecessor(old, 1), run_id=run_id, epoch=last.epoch, block_hash=last.block_hash)
     monkeypatch.setattr(mesh, "create_genesis", functools.partial(create_genesis, predecessor=predecessor))
+    # The simulator has its own signature scheme.
+    monkeypatch.setattr(retired_run, "open_summary", lambda *items: run_summary.open_summary(*items[:-1], BLS))
     simulation = start_mesh(0)
-    for host, archive in zip(simulation.hosts, archives, strict=False):
-        host.retired_archives = {run_id: archive}
+    for host, reader in zip(simulation.hosts, readers, strict=False):
+        host.retired_archives = {run_id: reader}
     for host in simulation.hosts:
         store_initial_weights(simulation, HashLearner(old.config.checkpoint_bytes), host)
-    return simulation, archives
+    return simulation, readers
 
 
 def find_released_copy(host, original):
     """Return the host's view of the run, if that has the entries of `original` and their deltas."""
-    run, epochs = (
-        host.process.core.find_retired_run(original.released_genesis.run_id),
-        range(1, original.last_epoch + 1),
-    )
-    if run and all(run.archive.find_released_entry(epoch) == original.find_released_entry(epoch) for epoch in epochs):
-        return None if any(map(run.archive.list_missing_parts, map(original.read_entry, epochs))) else run
-    return None
+    run = host.process.core.find_retired_run(original.header.run_id)
+    for epoch in range(1, original.read_latest_epoch() + 1):
+        expected = original.read_entry(epoch)
+        if not run or run.reader.source.read_record(f"entry/{epoch}") != expected.encoded_entry:
+            return None
+        if None in map(run.reader.source.read_blob, expected.part_digests):
+            return None
+    return run
+
+
+@pytest.mark.parametrize(("name", "version"), [("protocol_1", 3), ("protocol_2", 4)])
+def test_frozen_run_with_state_roots_is_handed_over(monkeypatch, tmp_path, name, version):
+    simulation, (reader,) = continue_released_run(monkeypatch, tmp_path, 1, name=f"{name}/node0", last_epoch=12)
+    assert reader.header.version == version
+    leaver, *others = simulation.hosts
+    assert simulation.run_to_epoch(2)
+    simulation.request_leave(leaver)
+    assert simulation.run_until(lambda: not leaver.is_running)
+    holders = list(filter(None, (find_released_copy(host, reader) for host in others)))
+    assert len(holders) >= 2
+    assert holders[0].reader.verify_credits(12) == reader.verify_credits(12)
+
+
+def test_segment_of_a_retired_run_is_fetched_although_the_earlier_ones_are_lost(monkeypatch):
+    old = start_mesh(LAST_EPOCH)
+    for host in old.hosts:
+        del host.disk.records["entry/3"]
+    simulation = migrate_mesh(monkeypatch, old, holder_count=1)
+    store = simulation.hosts[1].process.core.archive.store
+    key = f"retired/{old.genesis.run_id[:8].hex()}/entry/"
+    assert simulation.run_until(lambda: all(f"{key}{epoch}" in store.records for epoch in range(17, LAST_EPOCH + 1)))
+    assert f"{key}4" not in store.records
 
 
 @pytest.mark.parametrize("max_summary_blob_count", [run_summary.MAX_SUMMARY_BLOB_COUNT, 2], ids=["short", "long"])
@@ -164,8 +217,8 @@ def test_run_of_genesis_version_2_is_handed_over_and_served(
     """With the lower limits, the ledger exceeds a summary, a step of the download and a page of the API."""
     monkeypatch.setattr(run_summary, "MAX_SUMMARY_BLOB_COUNT", max_summary_blob_count)
     if max_summary_blob_count == 2:
-        monkeypatch.setattr(released_ledger, "EPOCHS_PER_STEP", 3)
-        monkeypatch.setattr(released_archive, "PAGE_ENTRY_COUNT", 3)
+        monkeypatch.setattr(linked_replica, "EPOCHS_PER_STEP", 3)
+        monkeypatch.setattr(chain_routes, "PAGE_ENTRY_COUNT", 3)
     simulation, (archive,) = continue_released_run(monkeypatch, tmp_path, holder_count=1)
     leaver, *others = simulation.hosts
     assert simulation.run_to_epoch(2)
@@ -175,29 +228,31 @@ def test_run_of_genesis_version_2_is_handed_over_and_served(
     assert len(holders) >= 2
     chain = create_stored_chain()
     chain.archive.rules, chain.find_retired_run = simulation.rules, lambda _: holders[0]
-    with open_any_source(start_api(chain), archive.released_genesis.run_id.hex()) as run:
-        *_, last = ReleasedReplayer(run, ReplayOptions(device="numpy")).replay_epochs(run.read_latest_epoch())
-    assert last.block_hash == archive.last_hash
+    with open_any_source(start_api(chain), archive.header.run_id.hex()) as run:
+        result = run.replay_epochs(run.read_latest_epoch(), ReplayOptions(device="numpy"), 1, lambda _: None)
+    assert result.block_hash == archive.read_entry(archive.read_latest_epoch()).block_hash
 
 
 @pytest.mark.parametrize("field", ["certificate", "block", "body"])
 def test_forged_entries_of_genesis_version_2_are_replaced(monkeypatch, tmp_path, field):
     simulation, (forged, honest) = continue_released_run(monkeypatch, tmp_path, holder_count=2)
-    entries = list(map(honest.read_released_entry, range(1, honest.last_epoch + 1)))
+    entries = list(map(honest.run.read_entry, range(1, honest.read_latest_epoch() + 1)))
     for entry in entries[:-1]:
         values = {
             "certificate": replace(entry.certificate, aggregate=entries[-1].certificate.aggregate),
             "block": replace(entry.block, view=entry.block.view + 1),
             "body": (*entry.body, records.Attendance(1, (b"", b""))),
         }
-        forged.write_values({f"entry/{entry.block.epoch}": replace(entry, **{field: values[field]})})
+        forged.source.records[f"entry/{entry.block.epoch}"] = msgspec.msgpack.encode(
+            replace(entry, **{field: values[field]})
+        )
     late_holder, *others = simulation.hosts[1:]
     retired_archives, late_holder.retired_archives = late_holder.retired_archives, {}
     simulation.restart_process(late_holder, "intact")
     assert simulation.run_to_epoch(12)
     for host in others:
-        archive = host.process.core.find_retired_run(honest.released_genesis.run_id).archive
-        assert archive.find_entry(1) is None and host.process.core.get_status().lacks_history
+        store = host.process.core.find_retired_run(honest.header.run_id).reader.source
+        assert store.read_record("entry/1") is None and host.process.core.get_status().lacks_history
     late_holder.retired_archives = retired_archives
     simulation.restart_process(late_holder, "intact")
     assert simulation.run_until(lambda: all(find_released_copy(host, honest) for host in others))
@@ -206,16 +261,16 @@ def test_forged_entries_of_genesis_version_2_are_replaced(monkeypatch, tmp_path,
 def test_damaged_entry_of_genesis_version_2_is_fetched_again(monkeypatch, tmp_path):
     simulation, (damaged, intact) = continue_released_run(monkeypatch, tmp_path, holder_count=2)
     assert simulation.run_to_epoch(4)
-    del damaged.store.records["entry/2"]
+    del damaged.source.records["entry/2"]
     assert simulation.run_until(lambda: find_released_copy(simulation.hosts[0], intact))
 
 
 def test_summary_of_genesis_version_2_cannot_add_settings(tmp_path):
-    genesis = read_released_archive(tmp_path, start_mesh(0).rules).released_genesis
+    genesis = copy_released_run(tmp_path).genesis
     forged = replace(genesis, config=replace(genesis.config, model=replace(genesis.config.model, rotary_base=5.0)))
-    predecessor = Predecessor(genesis.run_id, 0, genesis.run_id, bytes(32), ())
-    assert run_summary.verify_released_summary(msgspec.msgpack.encode(forged), predecessor) == genesis
-    assert not run_summary.is_valid_summary(msgspec.msgpack.encode(replace(genesis, seed=b"other")), predecessor)
+    end = RunLink(genesis.run_id, 0, genesis.run_id, bytes(32), False, 0, b"")
+    assert run_summary.open_summary(msgspec.msgpack.encode(forged), end, MemoryStore()).reader.genesis == genesis
+    assert not run_summary.open_summary(msgspec.msgpack.encode(replace(genesis, seed=b"other")), end, MemoryStore())
 
 
 def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeypatch):

@@ -7,7 +7,8 @@ import pytest
 from loom_mesh.chain.planner import Plan
 from loom_mesh.network.messages import CustodyQuery, RetiredRunMessage
 from loom_mesh.storage.interface import VOTE_LOG_KEY
-from loom_mesh.sync.chunk_source import ChunkSource
+from loom_mesh.sync.chunk_source import ReplicaChunkSource
+from loom_mesh.sync.history.retired_replica import RetiredReplica
 from tests.sync import test_retired_runs
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh
 from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders
@@ -91,11 +92,11 @@ def test_restores_of_all_members_keep_every_delta(request, follows_status):
 
 def test_restored_member_also_waits_for_its_share_of_a_retired_run(monkeypatch):
     monkeypatch.setattr(test_retired_runs, "LAST_EPOCH", 8)
-    simulation = test_retired_runs.migrate_mesh(monkeypatch, old := start_mesh(8))
+    simulation = test_retired_runs.migrate_mesh(monkeypatch, start_mesh(8))
     first, second, *_ = simulation.hosts
     advance_epochs(simulation, 8)
     with monkeypatch.context() as patch:
-        patch.setattr(ChunkSource, "estimate_size", hide_run(ChunkSource.estimate_size, old.genesis.run_id))
+        patch.setattr(ReplicaChunkSource, "estimate_size", hide_retired_run(ReplicaChunkSource.estimate_size))
         first.retired_archives = second.retired_archives = {}
         simulation.restart_process(first, "empty")
         assert simulation.run_until(lambda: has_vote_log(first))
@@ -105,8 +106,8 @@ def test_restored_member_also_waits_for_its_share_of_a_retired_run(monkeypatch):
     assert simulation.run_until(lambda: has_vote_log(second))
 
 
-def hide_run(estimate_size, run_id):
-    return lambda source, key: None if source._archive.rules.genesis.run_id == run_id else estimate_size(source, key)
+def hide_retired_run(estimate_size):
+    return lambda source, key: None if isinstance(source._replica, RetiredReplica) else estimate_size(source, key)
 
 
 def test_lost_retired_run_delays_a_registration_only_once(monkeypatch):

@@ -14,10 +14,10 @@ import msgspec
 from loom_mesh.api import views
 from loom_mesh.api.history import History
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
-from loom_mesh.api.restoration import get_store, list_missing_parts
+from loom_mesh.api.restoration import list_missing_parts
 from loom_mesh.crypto.mountain_range import find_leaf
 from loom_mesh.errors import ChainError, MissingRecordError
-from loom_mesh.stored_runs.interface import EntrySummary, LedgerPage
+from loom_mesh.stored_runs.interface import EntrySummary, LedgerPage, get_store
 
 MAX_WEIGHT_TRANSFER_COUNT = 2  # Each one holds a checkpoint in memory.
 MAX_HISTORY_REQUEST_COUNT = 16  # Transfers and waiting requests together.

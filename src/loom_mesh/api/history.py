@@ -12,7 +12,6 @@ from loom_mesh.api.restoration import (
     DeltaRestorer,
     RestorationPendingError,
     TimeBudget,
-    get_store,
     list_missing_parts,
 )
 from loom_mesh.api.status import NodeStatus
@@ -23,7 +22,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
-from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader
+from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader, get_store
 
 IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed.
 RESTORATION_TIMEOUT_SECONDS = 20.0  # For one request, from its first missing delta on.

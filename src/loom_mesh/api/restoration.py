@@ -11,8 +11,7 @@ from typing import Any
 
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.errors import UnsupportedReadError
-from loom_mesh.storage.interface import Store
-from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RemoteSource, RunReader
+from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader, get_store
 
 # All requests together recompute old epochs for a burst, and then for this share of one thread's time.
 REPLAY_TIME_SHARE = 0.25
@@ -46,11 +45,6 @@ class TimeBudget:
             refill_seconds = min(time.monotonic() - start_time, limit_seconds) / REPLAY_TIME_SHARE
             with self._lock:
                 self._refill_time = max(self._refill_time, start_time) + refill_seconds
-
-
-def get_store(reader: RunReader) -> Store:
-    assert not isinstance(reader.source, RemoteSource)
-    return reader.source
 
 
 def list_missing_parts(reader: RunReader, entry: EntrySummary) -> list[bytes]:

@@ -1,5 +1,6 @@
 """Selects the reader of a genesis version, and verifies checkpoints with any reader."""
 
+import contextlib
 from collections.abc import Callable
 from typing import Any
 
@@ -7,6 +8,7 @@ import msgspec
 
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
 from loom_mesh.errors import ChainError
 from loom_mesh.stored_runs.genesis_2.reader import Genesis2Reader
@@ -41,6 +43,21 @@ def open_run_reader(encoded_genesis: bytes, source: RunSource, scheme: Signature
     """`encoded_genesis` is JSON or MessagePack. Raises ValueError if it is malformed. The caller checks the run id."""
     genesis_type = get_genesis_type(decode_genesis(encoded_genesis, _GenesisVersion).version)
     return create_run_reader(decode_genesis(encoded_genesis, genesis_type), source, scheme)
+
+
+def open_identified_run(
+    encoded_genesis: bytes, run_id: bytes, source: RunSource, scheme: SignatureScheme
+) -> RunReader | None:
+    """Return None unless the untrusted MessagePack is the genesis of `run_id`.
+
+    Decoding can run a planner, so the hash is checked first. Only version 2 hashes less than its whole encoding.
+    """
+    with contextlib.suppress(ValueError):
+        is_hashed = hash_values("genesis", msgspec.Raw(encoded_genesis)) == run_id
+        if is_hashed or get_genesis_type(decode_genesis(encoded_genesis, _GenesisVersion).version) is Genesis2:
+            reader = open_run_reader(encoded_genesis, source, scheme)
+            return reader if reader.header.run_id == run_id else None
+    return None
 
 
 def verify_block_hash(reader: RunReader, epoch: int) -> bytes:

@@ -8,6 +8,7 @@ from loom_mesh.chain.genesis import Genesis, Predecessor
 from loom_mesh.chain.records import LedgerEntry, hash_block, list_merged_groups, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.learning.memory import estimate_memory
+from loom_mesh.storage.layout import STATES_PER_SEGMENT
 from loom_mesh.stored_runs.interface import CreditView, EntrySummary, RunHeader, RunLink
 
 MAX_BYTES_WITHOUT_BODY = 1 << 17  # Of an entry. Its manifest has a few digests for each slice.
@@ -33,6 +34,7 @@ def summarize_genesis(genesis: Genesis) -> RunHeader:
         part_bytes=plan.delta_part_bytes,
         max_entry_bytes=plan.entry_bytes + MAX_BYTES_WITHOUT_BODY,
         snapshot_interval_epochs=config.mesh.snapshot_interval_epochs,
+        segment_epochs=STATES_PER_SEGMENT * config.mesh.snapshot_interval_epochs,
         checkpoint_bytes=estimate.checkpoint_bytes,
         worker_bytes=estimate.host_bytes + estimate.recomputing_task_bytes,
         is_finished=genesis.inherited_state.is_finished,

@@ -14,8 +14,8 @@ from loom_mesh.learning.interface import Learner
 from loom_mesh.network.interface import Address, Clock, Contact, Transport
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.overlay.effects import JobQueue as JobQueue
-from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import Store
+from loom_mesh.stored_runs.interface import RunReader
 
 Result = TypeVar("Result")
 
@@ -47,7 +47,7 @@ class Environment:
     jobs: JobRunner
     record_event: Callable[[str, dict[str, object]], None]
     generate_entropy: Callable[[int], bytes] = secrets.token_bytes
-    retired_archives: Mapping[bytes, Archive] = field(default_factory=dict)  # Read-only, by run id.
+    retired_archives: Mapping[bytes, RunReader] = field(default_factory=dict)  # Read-only, by run id.
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:

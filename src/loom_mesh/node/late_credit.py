@@ -9,11 +9,15 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import LateProofReport
 from loom_mesh.node.membership_store import read_retired_results
 from loom_mesh.node.services import Services
+from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.interface import get_store
 
 
 class LateCredit:
     def __init__(self, services: Services) -> None:
-        self._services, archives = services, services.environment.retired_archives
+        self._services, readers = services, services.environment.retired_archives
+        # Results and late proofs have the same records in every version that has them.
+        archives = {run_id: Archive(services.local.rules, get_store(reader)) for run_id, reader in readers.items()}
         self._retired_results = {
             run_id: read_retired_results(services.local, run_id, archive) for run_id, archive in archives.items()
         }

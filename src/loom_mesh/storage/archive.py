@@ -48,6 +48,33 @@ def find_latest_epoch(store: Store) -> int:
     return epoch
 
 
+def read_required_blob(store: Store, epoch: int, digest: bytes) -> bytes:
+    if (blob := store.read_blob(digest)) is None:
+        error = MissingBlobError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
+        error.digest = digest
+        raise error
+    return blob
+
+
+def read_state_record(store: Store, epoch: int) -> bytes:
+    if len(data := store.read_record(f"state/{epoch}") or b"") <= 1:  # A pruned state is stored as nil.
+        raise MissingRecordError(epoch, "the chain state is missing or corrupt")
+    return data
+
+
+def iterate_missing_blobs(store: Store, root: bytes, reads_leaves: bool) -> Iterator[bytes]:
+    """Yield the digests that a download of a tree must fetch next. `reads_leaves` also finds corrupt ones."""
+    if (index_blob := store.read_blob(root)) is None:
+        yield root
+        return
+    has_leaves, digests = parse_index_blob(index_blob)
+    for digest in digests:
+        if not has_leaves:
+            yield from iterate_missing_blobs(store, digest, reads_leaves)
+        elif store.read_blob(digest) is None if reads_leaves else not store.has_blob(digest):
+            yield digest
+
+
 class Archive:
     """Thread-safe. Reads raise ChainError, naming the epoch, for data that is missing or corrupt."""
 
@@ -105,11 +132,7 @@ class Archive:
         return entry
 
     def read_blob(self, epoch: int, digest: bytes) -> bytes:
-        if (blob := self.store.read_blob(digest)) is None:
-            error = MissingBlobError(epoch, f"the delta slice or snapshot chunk {digest.hex()} is missing or corrupt")
-            error.digest = digest
-            raise error
-        return blob
+        return read_required_blob(self.store, epoch, digest)
 
     def read_ancestor_block(self, state: ChainState, epoch: int) -> Block:
         """Return the block of `epoch` that the mountain range of `state` proves."""
@@ -139,9 +162,7 @@ class Archive:
         return [digest for digest in list_part_digests(entry.manifest) if self.store.read_blob(digest) is None]
 
     def read_encoded_state(self, epoch: int) -> bytes:
-        if len(data := self.store.read_record(f"state/{epoch}") or b"") <= 1:  # A pruned state is stored as nil.
-            raise MissingRecordError(epoch, "the chain state is missing or corrupt")
-        return data
+        return read_state_record(self.store, epoch)
 
     def find_stored_state(self, epoch: int) -> ChainState | None:
         if not epoch:
@@ -235,16 +256,7 @@ class Archive:
             self.store.delete_snapshot(epoch)
 
     def iterate_missing_blobs(self, root: bytes, reads_leaves: bool = False) -> Iterator[bytes]:
-        """Yield the digests that a download of a tree must fetch next. `reads_leaves` also finds corrupt ones."""
-        if (index_blob := self.store.read_blob(root)) is None:
-            yield root
-            return
-        has_leaves, digests = parse_index_blob(index_blob)
-        for digest in digests:
-            if not has_leaves:
-                yield from self.iterate_missing_blobs(digest, reads_leaves)
-            elif self.store.read_blob(digest) is None if reads_leaves else not self.store.has_blob(digest):
-                yield digest
+        return iterate_missing_blobs(self.store, root, reads_leaves)
 
     def delete_loose_tree(self, root: bytes) -> None:
         """Delete the downloaded blobs of a tree. Children go first, so that an interrupted call can be repeated."""

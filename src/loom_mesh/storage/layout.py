@@ -1,5 +1,6 @@
 """Which states, snapshots and old epochs each node stores. It follows from the chain, so nodes know whom to ask."""
 
+import copy
 from collections import Counter
 
 from loom_mesh.chain.config import RunConfig
@@ -34,6 +35,13 @@ class StorageLayout:
         # Cohorts of nodes write in rotation, so the mesh has a recent snapshot although each node writes rarely.
         interval_bytes = SNAPSHOT_WRITE_BYTES_PER_SECOND * self.state_interval_epochs * plan.roofline_epoch_seconds
         self.snapshot_phase_count = 1 + int(self.snapshot_bytes // interval_bytes)
+
+    def replace_sizes(self, segment_epochs: int, part_bytes: int) -> "StorageLayout":
+        """Return the layout in which this run's nodes hold a retired run."""
+        layout = copy.copy(self)
+        layout.segment_epochs, layout.draw_epochs = segment_epochs, SEGMENTS_PER_DRAW * segment_epochs
+        layout.part_bytes = part_bytes
+        return layout
 
     def find_segment_start(self, epoch: int) -> int:
         """Return the epoch of the state that precedes the segment with the entry of `epoch`."""

@@ -1,10 +1,7 @@
 """The `Store` of a run that the node's own run continues."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 
-import msgspec
-
-from loom_mesh.chain.records import LateProof
 from loom_mesh.storage.archive import LATE_PROOFS_KEY
 from loom_mesh.storage.interface import StorageError, Store
 
@@ -17,10 +14,10 @@ class RetiredStore:
     """Downloads go to the `current` store, so each of the node's `earlier` stores, by run id, can hold some too."""
 
     def __init__(
-        self, run_id: bytes, current: Store, earlier: Mapping[bytes, Store], late_proofs: Sequence[LateProof] = ()
+        self, run_id: bytes, current: Store, earlier: Mapping[bytes, Store], encoded_late_proofs: bytes = b""
     ) -> None:
-        """`late_proofs` are those of the successor's genesis. Its blocks credit any others, so they are masked here."""
-        self._late_proofs = late_proofs
+        """The proofs are those of the successor's genesis. Its blocks credit any others, so they are masked here."""
+        self._encoded_late_proofs = encoded_late_proofs
         self._run_id, self._current, self._original = run_id, current, earlier.get(run_id)
         self._stores = current, *earlier.values()
 
@@ -29,7 +26,7 @@ class RetiredStore:
 
     def read_record(self, key: str) -> bytes | None:
         if key == LATE_PROOFS_KEY:
-            return msgspec.msgpack.encode(self._late_proofs)
+            return self._encoded_late_proofs
         value = next(
             filter(None, (store.read_record(get_retired_key(self._run_id, key)) for store in self._stores)), None
         )

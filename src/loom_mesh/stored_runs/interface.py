@@ -45,6 +45,7 @@ class RunHeader(NamedTuple):
     part_bytes: int  # The maximum for a blob of a delta.
     max_entry_bytes: int
     snapshot_interval_epochs: int
+    segment_epochs: int  # Nodes hold old epochs in these units. With state roots, they store the state before each.
     checkpoint_bytes: int = 0  # 0 if nodes serve no checkpoint file of the run.
     worker_bytes: int = 0  # The memory of one replaying process. 0 if the replay uses no workers.
     has_state_roots: bool = True  # Otherwise entries verify only in order from the genesis.
@@ -67,6 +68,11 @@ class EntrySummary(NamedTuple):
     signature: bytes
     encoded_block: bytes
     encoded_entry: bytes  # The value of the record `entry/<epoch>`.
+
+
+class BlockRoots(NamedTuple):
+    state_root: bytes
+    history_root: bytes
 
 
 class CreditView(Struct, frozen=True):
@@ -211,6 +217,9 @@ class RunReader(Protocol):
     def decode_entry(self, epoch: int, encoded_entry: bytes) -> EntrySummary:
         """Check that the block of `epoch` hashes the body and the manifest. The certificate is not verified."""
 
+    def decode_block_roots(self, encoded_block: bytes) -> BlockRoots:
+        """The caller has verified the hash of the block."""
+
     def create_verifier(self, encoded_entry: bytes = b"", encoded_parent_state: bytes = b"") -> EntryVerifier:
         """Start at the genesis, or at the parent state that an entry with a trusted block hash commits to."""
 
@@ -228,6 +237,9 @@ class RunReader(Protocol):
     def read_latest_epoch(self) -> int: ...
 
     def read_entry(self, epoch: int) -> EntrySummary: ...
+
+    def resume_verifier(self, epoch: int) -> EntryVerifier:
+        """Start at `epoch`, or before the first entry of its segment that the store lacks."""
 
     def read_encoded_state(self, epoch: int) -> bytes:
         """The source must be a store, as for the next three methods."""
@@ -268,6 +280,11 @@ class RunReader(Protocol):
         self, epoch: int, group: int, options: ReplayOptions, worker_count: int, track_progress: ProgressTracker
     ) -> bytes:
         """Return the commitment that both the chain and the replay have."""
+
+
+def get_store(reader: RunReader) -> Store:
+    assert not isinstance(reader.source, RemoteSource)
+    return reader.source
 
 
 def decode_genesis(data: bytes, genesis_type: type[Value]) -> Value:

@@ -10,20 +10,22 @@ from loom_mesh.chain.state import STATE_CHUNK_BYTES
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, split_chunks
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.chunks import ChunkKey
-from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.archive import Archive, read_required_blob, read_state_record
 from loom_mesh.sync.compression import compress_blob
-from loom_mesh.sync.entries import pack_entry
+from loom_mesh.sync.history.ledger_replica import LedgerReplica
+from loom_mesh.sync.history.live_replica import LiveReplica
 from loom_mesh.sync.streams import Stream
 
 MAX_ANCESTOR_COUNT = 64
 MAX_MEASURED_BLOB_BYTES = 8192  # Compression takes 25 ms per MiB, so a query for a larger blob must not cause it.
 
 
-class ChunkSource:
-    def __init__(self, archive: Archive) -> None:
-        self._archive = archive
+class ReplicaChunkSource:
+    """Serves entries, blobs and the chunks of states."""
+
+    def __init__(self, replica: LedgerReplica) -> None:
+        self._replica = replica
         self._read_cached_chunk = functools.lru_cache(maxsize=8)(self._encode_chunk)
         self._read_state_blobs = functools.lru_cache(maxsize=4)(self._split_state)
 
@@ -34,29 +36,42 @@ class ChunkSource:
             return None
 
     def estimate_size(self, key: ChunkKey) -> int | None:
-        archive = self._archive
-        max_bytes = archive.rules.genesis.plan.chunk_bytes
+        store, max_bytes = self._replica.store, self._replica.chunk_bytes
         if max_bytes > MAX_MEASURED_BLOB_BYTES and key.digest and key.stream not in (Stream.BLOCK, Stream.STATE):
-            if archive.store.has_blob(key.digest):
-                return max_bytes if key.stream == Stream.SNAPSHOT else archive.layout.part_bytes
-            return max_bytes if key.stream == Stream.SNAPSHOT and key.index in archive.store.list_snapshots() else None
+            if store.has_blob(key.digest):
+                return max_bytes if key.stream == Stream.SNAPSHOT else self._replica.layout.part_bytes
+            return max_bytes if key.stream == Stream.SNAPSHOT and key.index in store.list_snapshots() else None
         data = self.read_chunk(key)
         return None if data is None else len(data)
 
     def _encode_chunk(self, key: ChunkKey) -> bytes:
-        archive, epoch = self._archive, key.index
-        if key.stream == Stream.BLOCK and key.digest:
-            return self._encode_ancestors(epoch)
-        if key.stream == Stream.BLOCK:
-            entry = archive.read_entry(epoch)
-            return msgspec.msgpack.encode(CertifiedBlock(entry.block, entry.certificate))
-        if not key.digest and isinstance(archive, ReleasedArchive):
-            return msgspec.msgpack.encode(archive.read_released_entry(epoch))
+        store, epoch = self._replica.store, key.index
         if not key.digest:
-            return pack_entry(archive.read_entry(epoch))
-        is_state_chunk = key.stream == Stream.STATE and not archive.store.has_blob(key.digest)
+            return self._replica.read_served_entry(epoch)
+        is_state_chunk = key.stream == Stream.STATE and not store.has_blob(key.digest)
         blob = self._read_state_blobs(epoch - 1).get(key.digest) if is_state_chunk else None
-        return compress_blob(blob or archive.read_blob(epoch, key.digest))
+        return compress_blob(blob or read_required_blob(store, epoch, key.digest))
+
+    def _split_state(self, epoch: int) -> dict[bytes, bytes]:
+        buffers = [read_state_record(self._replica.store, epoch)]
+        blobs = [*map(bytes, split_chunks(buffers, STATE_CHUNK_BYTES)), *build_index_blobs(buffers, STATE_CHUNK_BYTES)]
+        return {hash_bytes(blob): blob for blob in blobs}
+
+
+class ChunkSource(ReplicaChunkSource):
+    """Also serves the blocks that a skip needs."""
+
+    def __init__(self, archive: Archive) -> None:
+        super().__init__(LiveReplica(archive))
+        self._archive = archive
+
+    def _encode_chunk(self, key: ChunkKey) -> bytes:
+        if key.stream != Stream.BLOCK:
+            return super()._encode_chunk(key)
+        if key.digest:
+            return self._encode_ancestors(key.index)
+        entry = self._archive.read_entry(key.index)
+        return msgspec.msgpack.encode(CertifiedBlock(entry.block, entry.certificate))
 
     def _encode_ancestors(self, epoch: int) -> bytes:
         blocks = [self._archive.read_entry(epoch).block]
@@ -69,8 +84,3 @@ class ChunkSource:
                     break
                 blocks.append(block)
         return msgspec.msgpack.encode(blocks)
-
-    def _split_state(self, epoch: int) -> dict[bytes, bytes]:
-        buffers = [self._archive.read_encoded_state(epoch)]
-        blobs = [*map(bytes, split_chunks(buffers, STATE_CHUNK_BYTES)), *build_index_blobs(buffers, STATE_CHUNK_BYTES)]
-        return {hash_bytes(blob): blob for blob in blobs}

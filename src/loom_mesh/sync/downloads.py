@@ -3,16 +3,19 @@
 import functools
 from collections import deque
 from collections.abc import Callable, Sequence
+from typing import TypeVar
 
-from loom_mesh.chain.records import MAX_BITMAP_BYTES, LedgerEntry
+from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError, ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.sync.compression import decompress_blob
-from loom_mesh.sync.entries import unpack_entry
+from loom_mesh.sync.entries import count_max_entry_bytes, unpack_entry
 from loom_mesh.sync.streams import Stream
+
+Entry = TypeVar("Entry")
 
 MAX_PENDING_COUNT = 96
 MAX_SOURCE_COUNT = 96
@@ -79,31 +82,29 @@ class Channel:
             self.resolver.cancel_fetch(key)
 
 
-class EntryDownload:
+class EncodedEntryDownload:
     """Fetches entries in parallel. They can be verified only in order."""
 
-    def __init__(self, channel: Channel, rules: ChainRules, on_received: Callable[[], None]) -> None:
-        self._channel, self._rules, self._on_received = channel, rules, on_received
+    def __init__(self, channel: Channel, on_received: Callable[[], None]) -> None:
+        self._channel, self._on_received = channel, on_received
         self._replies: dict[int, tuple[bytes, bytes] | None] = {}  # By requested epoch: the source and its data.
 
-    def request_entries(self, parent: ChainState, last_epoch: int) -> None:
-        """Fetch the next entries after `parent`, up to `last_epoch`, and no others."""
-        epochs = range(parent.epoch + 1, last_epoch + 1)[:MAX_PENDING_COUNT]
+    def request_epochs(self, epochs: Sequence[int], max_bytes: int) -> None:
+        """Fetch the entries of `epochs`, and no others."""
         self._replies = {epoch: reply for epoch, reply in self._replies.items() if epoch in epochs}
         self._channel.cancel_fetches(lambda key: not key.digest and key.index not in epochs)
-        max_bytes = self._rules.genesis.plan.entry_bytes + min(MAX_BITMAP_BYTES, len(parent.registry))
         for epoch in epochs:
             if epoch not in self._replies:
                 self._replies[epoch] = None
                 self._channel.fetch_chunk(epoch, b"", max_bytes, functools.partial(self._add_reply, epoch))
 
-    def take_successor(self, parent: ChainState) -> LedgerEntry | None:
-        """Return the verified entry after `parent`, if it has arrived."""
-        if (reply := self._replies.get(parent.epoch + 1)) is None:
+    def take_entry(self, epoch: int, verify: Callable[[bytes], Entry]) -> tuple[bytes, Entry] | None:
+        """Return the source and the result of `verify`, unless the entry is pending or that raises ChainError."""
+        if (reply := self._replies.get(epoch)) is None:
             return None
         source, data = reply
         try:
-            return unpack_entry(self._rules, parent, data)
+            return source, verify(data)
         except ChainError:  # Each further invalid entry of this source would cost a round trip.
             self._channel.exclude_source(source)
             self._replies = {epoch: item for epoch, item in self._replies.items() if not item or item[0] != source}
@@ -113,3 +114,20 @@ class EntryDownload:
         self._replies[epoch] = source, data
         self._on_received()
         return True
+
+
+class EntryDownload(EncodedEntryDownload):
+    """Extends the ledger of the node's own run."""
+
+    def __init__(self, channel: Channel, rules: ChainRules, on_received: Callable[[], None]) -> None:
+        super().__init__(channel, on_received)
+        self._rules = rules
+
+    def request_entries(self, parent: ChainState, last_epoch: int) -> None:
+        epochs = range(parent.epoch + 1, last_epoch + 1)[:MAX_PENDING_COUNT]
+        self.request_epochs(epochs, count_max_entry_bytes(self._rules, parent))
+
+    def take_successor(self, parent: ChainState) -> LedgerEntry | None:
+        """Return the verified entry after `parent`, if it has arrived."""
+        result = self.take_entry(parent.epoch + 1, functools.partial(unpack_entry, self._rules, parent))
+        return result[1] if result else None

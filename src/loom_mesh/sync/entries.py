@@ -3,6 +3,7 @@
 import msgspec
 
 from loom_mesh.chain.records import (
+    MAX_BITMAP_BYTES,
     Aggregate,
     Bitmap,
     Block,
@@ -31,6 +32,10 @@ class _PackedEntry(Record, frozen=True):
     aggregate: Aggregate
     body: Body
     manifest: Manifest
+
+
+def count_max_entry_bytes(rules: ChainRules, parent: ChainState) -> int:
+    return rules.genesis.plan.entry_bytes + min(MAX_BITMAP_BYTES, len(parent.registry))
 
 
 def pack_entry(entry: LedgerEntry) -> bytes:

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 from collections.abc import Iterator, Mapping
 
+from loom_mesh.audit.summaries import summarize_predecessor
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
@@ -14,6 +15,7 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.interface import RunReader
 from loom_mesh.sync.catch_up.backpressure import Backpressure
 from loom_mesh.sync.catch_up.ledger import Ledger
 from loom_mesh.sync.catch_up.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
@@ -25,6 +27,7 @@ from loom_mesh.sync.history.custody import Custody
 from loom_mesh.sync.history.custody_server import CustodyServer
 from loom_mesh.sync.history.handover import Handover
 from loom_mesh.sync.history.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.live_replica import LiveReplica
 from loom_mesh.sync.history.repair import History
 from loom_mesh.sync.history.retired_run import CurrentRun, RetiredEpochs, RetiredRun
 from loom_mesh.sync.history.server import HistoryServer
@@ -53,7 +56,7 @@ class SyncService:
         has_weights: bool,
         keeps_history: bool,
         checkpoint_bytes: int,
-        retired_archives: Mapping[bytes, Archive],
+        retired_archives: Mapping[bytes, RunReader],
     ) -> None:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
         self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
@@ -72,20 +75,23 @@ class SyncService:
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
         snapshots = self._channels[Stream.SNAPSHOT]
         self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
-        key, budget, inventory = local.key.transport_key, transport.budget, Inventory(outbox, archive)
-        self.history = History(outbox, key, archive, self.ledger, inventory, self._channels, keeps_history)
-        self._history_server = HistoryServer(outbox, transport, archive, key)
+        replica = LiveReplica(archive)
+        key, budget, inventory = local.key.transport_key, transport.budget, Inventory(outbox, replica)
+        self.history = History(outbox, key, replica, self.ledger, inventory, self._channels, keeps_history)
+        self._history_server = HistoryServer(outbox, transport, replica, local, sends_pieces=False)
         self._custody = None if keeps_history else Custody(outbox, local, archive, inventory)
         self._custody_server = CustodyServer(outbox, budget, self.ledger, inventory, self.history)
-        self._handover = Handover(outbox, budget, local, archive, self.ledger, inventory, self._list_successors)
+        self._handover = Handover(outbox, budget, local, replica, self.ledger, inventory, self._list_successors)
         self._snapshot_repair = SnapshotRepair(outbox, archive, learner)
         self.backpressure = Backpressure(outbox, archive.layout)
         self.server = SyncServer(outbox, transport, archive, local.state)
         self._current_run = CurrentRun(
-            outbox, transport, local, archive.store, self.ledger, self._list_successors, retired_archives, keeps_history
+            outbox, transport, local, archive, self.ledger, self._list_successors, retired_archives, keeps_history
         )
         predecessor = archive.rules.genesis.predecessor
-        self._retired_run = RetiredRun(self._current_run, 0, predecessor) if predecessor else None
+        self._retired_run = (
+            RetiredRun(self._current_run, 0, summarize_predecessor(predecessor)) if predecessor else None
+        )
 
     def start(self) -> None:
         self._update_sources()

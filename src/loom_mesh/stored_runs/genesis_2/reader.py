@@ -16,6 +16,7 @@ from loom_mesh.stored_runs.genesis_2.remote_run import RemoteReleasedRun
 from loom_mesh.stored_runs.genesis_4.chain.bitmaps import decode_mask
 from loom_mesh.stored_runs.genesis_4.chain.records import hash_public_key
 from loom_mesh.stored_runs.genesis_4.storage.archive import decode_value
+from loom_mesh.stored_runs.genesis_4.storage.layout import STATES_PER_SEGMENT
 from loom_mesh.stored_runs.interface import (
     CreditView,
     EntrySummary,
@@ -101,11 +102,15 @@ class Genesis2Reader:
             part_bytes=plan.delta_part_bytes,
             max_entry_bytes=plan.body_bytes + MAX_BYTES_WITHOUT_BODY,
             snapshot_interval_epochs=config.mesh.snapshot_interval_epochs,
+            segment_epochs=STATES_PER_SEGMENT * config.mesh.snapshot_interval_epochs,
             has_state_roots=False,
         )
 
     def decode_entry(self, epoch: int, encoded_entry: bytes) -> EntrySummary:
         return _summarize_entry(_decode_entry(epoch, encoded_entry))
+
+    def decode_block_roots(self, encoded_block: bytes) -> NoReturn:
+        _reject_read("state roots")
 
     def create_verifier(self, encoded_entry: bytes = b"", encoded_parent_state: bytes = b"") -> _LedgerVerifier:
         return _reject_read("state roots") if encoded_entry else _LedgerVerifier(self.genesis)
@@ -124,6 +129,9 @@ class Genesis2Reader:
 
     def read_entry(self, epoch: int) -> EntrySummary:
         return _summarize_entry(self.run.read_entry(epoch))
+
+    def resume_verifier(self, epoch: int) -> NoReturn:
+        _reject_read("encoded states")
 
     def read_encoded_state(self, epoch: int) -> NoReturn:
         _reject_read("encoded states")

@@ -21,13 +21,14 @@ from loom_mesh.stored_runs.genesis_4.audit.update_pool import LearnerFactory
 from loom_mesh.stored_runs.genesis_4.audit.verify import check_snapshots, replay_update, verify_chain
 from loom_mesh.stored_runs.genesis_4.chain.genesis import Genesis
 from loom_mesh.stored_runs.genesis_4.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
-from loom_mesh.stored_runs.genesis_4.chain.records import LateProof, LedgerEntry
+from loom_mesh.stored_runs.genesis_4.chain.records import Block, LateProof, LedgerEntry
 from loom_mesh.stored_runs.genesis_4.chain.state import ChainState
 from loom_mesh.stored_runs.genesis_4.chain.transition import ChainRules
 from loom_mesh.stored_runs.genesis_4.learning.interface import Checkpoint
 from loom_mesh.stored_runs.genesis_4.learning.weights import view_weights
 from loom_mesh.stored_runs.genesis_4.storage.archive import Archive, decode_value
 from loom_mesh.stored_runs.interface import (
+    BlockRoots,
     CreditView,
     EntrySummary,
     EpochWeights,
@@ -55,6 +56,10 @@ class Genesis4Reader:
 
     def decode_entry(self, epoch: int, encoded_entry: bytes) -> EntrySummary:
         return summarize_entry(decode_entry(epoch, encoded_entry))
+
+    def decode_block_roots(self, encoded_block: bytes) -> BlockRoots:
+        block = msgspec.msgpack.decode(encoded_block, type=Block)
+        return BlockRoots(block.state_root, block.history_root)
 
     def create_verifier(self, encoded_entry: bytes = b"", encoded_parent_state: bytes = b"") -> StateVerifier:
         if not encoded_entry:
@@ -85,6 +90,9 @@ class Genesis4Reader:
 
     def read_state(self, epoch: int) -> ChainState:
         return self._get_stored_archive().read_state(epoch)
+
+    def resume_verifier(self, epoch: int) -> StateVerifier:
+        return StateVerifier(self.rules, self._get_stored_archive().read_nearest_state(epoch))
 
     def read_encoded_state(self, epoch: int) -> bytes:
         return self.read_state(epoch).encode_fields()

@@ -164,7 +164,7 @@ class Ledger:
             return
         blocks, states = self._channels[Stream.BLOCK], self._channels[Stream.STATE]
         on_done = functools.partial(self._end_skip, epoch)
-        self.state_sync = StateSync(self._outbox, self._archive, blocks, states, epoch, on_done, "skip")
+        self.state_sync = StateSync(self._outbox, self._archive, blocks, states, epoch, on_done)
         if uses_ticket:
             self.state_sync.start_from_descendant(self.trusted_epoch, self._trusted_hash)
         else:

@@ -1,8 +1,4 @@
-"""Downloads one chain state, so that the ledger can skip the entries before it.
-
-Chunks are stored as they arrive, so a later attempt resumes. They are records named by their position, not blobs:
-a forged tree could name any blob, and its deletion would then destroy that.
-"""
+"""Downloads one chain state, so that the ledger can skip the entries before it."""
 
 import functools
 from collections.abc import Callable
@@ -10,16 +6,13 @@ from dataclasses import dataclass
 
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
 from loom_mesh.chain.records import MAX_BITMAP_BYTES, Block, Certificate, hash_block
-from loom_mesh.chain.state import STATE_CHUNK_BYTES, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainError
-from loom_mesh.crypto.blob_tree import parse_index_blob
-from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.storage.archive import Archive, decode_value
-from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
+from loom_mesh.sync.downloads import Channel
+from loom_mesh.sync.state_download import StateDownload
 
-MAX_TRUSTED_STATE_BYTES = 1 << 30
-MAX_TREE_HEIGHT = 4
 MAX_BLOCK_BYTES = 1024  # With its certificate, but without the signer bitmap.
 
 
@@ -43,15 +36,13 @@ class StateSync:
         states: Channel,
         epoch: int,
         on_done: Callable[[ChainState | None], None],
-        cache_name: str,
     ) -> None:
-        """Attempts with the same `cache_name` reuse or overwrite each other's chunks."""
-        self._outbox, self._archive, self._rules, self._on_done = outbox, archive, archive.rules, on_done
-        self._blocks, self._states, self._cache_name = blocks, states, cache_name
-        self._chunk_keys: list[str] = []
-        self.on_progress: Callable[[], None] = lambda: None
+        self._outbox, self._rules, self._on_done = outbox, archive.rules, on_done
+        self._blocks, self._states = blocks, states
+        self._download = StateDownload(outbox, archive.store, states, epoch, self._handle_download, "skip")
+        self._download.on_progress = self._record_progress
+        self._block: Block | None = None  # The next one, which names the state.
         self.epoch, self.progress_time = epoch, outbox.time()
-        self._max_bytes = MAX_TRUSTED_STATE_BYTES
         self._is_final: Callable[[ChainState], bool] = lambda state: True
         self._unverified_source: bytes | None = None
         self._verified_state: ChainState | None = None  # While peers compare its block.
@@ -68,7 +59,7 @@ class StateSync:
             if blocks[-1].epoch > self.epoch + 1:
                 self.start_from_descendant(blocks[-1].epoch - 1, blocks[-1].parent_hash)
             else:
-                self.start_from_block(blocks[epoch - self.epoch - 1])
+                self._start_from_block(blocks[epoch - self.epoch - 1])
             return True
 
         self._blocks.fetch_chunk(epoch, block_hash, self._rules.genesis.plan.chunk_bytes, accept_ancestors)
@@ -80,11 +71,11 @@ class StateSync:
             target = decode_value(data, CertifiedBlock)
             if target is None or not target.block.epoch == target.certificate.topic.epoch == self.epoch + 1:
                 return False
-            self._unverified_source, self._max_bytes = source, max_bytes
+            self._unverified_source, self._download.max_bytes = source, max_bytes
             self._is_final = lambda state: can_skip_to_block(self._rules, trusted, state, target)
             self._is_comparing = True
             self._outbox.emit(CompareCertificate(target.certificate, source, self._end_comparison))
-            self.start_from_block(target.block)
+            self._start_from_block(target.block)
             return True
 
         self._blocks.fetch_chunk(self.epoch + 1, b"", MAX_BLOCK_BYTES + MAX_BITMAP_BYTES, accept_block)
@@ -96,55 +87,23 @@ class StateSync:
         if self._unverified_source:
             self._blocks.exclude_source(self._unverified_source)
 
-    def start_from_block(self, block: Block) -> None:
-        """Fetch the state that `block`, the next one, names."""
-        self._fetch_level(block, [block.state_root], MAX_TREE_HEIGHT)
+    def _start_from_block(self, block: Block) -> None:
+        self._block = block
+        self._download.start(block.state_root)
 
-    def _fetch_level(self, block: Block, digests: list[bytes], max_height: int) -> None:
-        """Fetch one level of the state's blob tree. A forged tree is bounded before its leaves are requested."""
-        blobs: dict[bytes, bytes] = {}
-        keys = {digest: f"state_chunk/{self._cache_name}/{max_height}/{index}" for index, digest in enumerate(digests)}
-        for digest, key in keys.items():
-            if (stored := self._archive.read_value(key, bytes)) and hash_bytes(stored) == digest:
-                blobs[digest] = stored
-                self._chunk_keys.append(key)
-        missing = [digest for digest in keys if digest not in blobs]
-        stored_count = len(blobs)
+    def _record_progress(self) -> None:
+        self.progress_time = self._outbox.time()
 
-        def fetch_blob(index: int) -> None:
-            for digest in missing[index : index + 1]:
-                self._states.fetch_blob(block.epoch, digest, STATE_CHUNK_BYTES, functools.partial(add_blob, digest))
-
-        def add_blob(digest: bytes, blob: bytes) -> None:
-            blobs[digest], self.progress_time = blob, self._outbox.time()
-            self._outbox.write_values({keys[digest]: blob})
-            self._chunk_keys.append(keys[digest])
-            self.on_progress()
-            fetch_blob(MAX_PENDING_COUNT + len(blobs) - stored_count - 1)
-            check_level()
-
-        def check_level() -> None:
-            if len(blobs) == len(keys):
-                self._handle_level(block, [blobs[digest] for digest in digests], max_height)
-
-        for index in range(MAX_PENDING_COUNT):
-            fetch_blob(index)
-        check_level()
-
-    def _handle_level(self, block: Block, blobs: list[bytes], max_height: int) -> None:
-        if max_height == 0:
-            self._outbox.submit_job(JobQueue.SNAPSHOT, lambda: self._verify_state(block, blobs), self._finish)
-            return
-        indices = [parse_index_blob(blob) for blob in blobs if blob]
-        digests = [digest for _, children in indices for digest in children]
-        if 0 < len(digests) * STATE_CHUNK_BYTES <= self._max_bytes:
-            self._fetch_level(block, digests, 0 if indices[0][0] else max_height - 1)
-        else:
+    def _handle_download(self, data: bytes | None) -> None:
+        if data is None or self._block is None:
             self._finish(None)
+        else:
+            job = functools.partial(self._verify_state, self._block, data)
+            self._outbox.submit_job(JobQueue.SNAPSHOT, job, self._finish)
 
-    def _verify_state(self, block: Block, chunks: list[bytes]) -> ChainState | None:
+    def _verify_state(self, block: Block, data: bytes) -> ChainState | None:
         try:
-            state = decode_parent_state(block, b"".join(chunks))
+            state = decode_parent_state(block, data)
         except ChainError:
             return None
         return state if self._is_final(state) else None
@@ -161,4 +120,4 @@ class StateSync:
             self._unverified_source = None if state else self._unverified_source
             self.cancel()
             self._on_done(state)
-            self._outbox.write_values(dict.fromkeys(self._chunk_keys))
+            self._download.delete_chunks()

@@ -21,7 +21,7 @@ from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyQuery
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import StorageError
+from loom_mesh.storage.interface import StorageError, Store
 from loom_mesh.sync.history.inventory import EpochSet, Inventory, build_epoch_mask, iterate_epoch_ranges
 from loom_mesh.sync.history.replicas import is_delta_holder, is_replica
 from loom_mesh.sync.streams import Stream
@@ -48,9 +48,9 @@ class _Challenge(NamedTuple):
     expected_proof: bytes
 
 
-def compute_custody_proof(archive: Archive, replica: bytes, key: ChunkKey) -> bytes | None:
+def compute_custody_proof(store: Store, replica: bytes, key: ChunkKey) -> bytes | None:
     """Return a hash of the whole slice `key.digest`, or None if that is not stored."""
-    blob = archive.store.read_blob(key.digest)
+    blob = store.read_blob(key.digest)
     return None if blob is None else hash_values("custody", replica, key.index, blob)
 
 
@@ -132,7 +132,7 @@ class Custody:
         replicas = [source for source in sources if digests and is_replica(state, source, start)]
         for replica in self._random.sample(replicas, min(MAX_CHALLENGE_COUNT, len(replicas))):
             key = ChunkKey(Stream.CUSTODY, self._random.getrandbits(31), self._random.choice(digests))
-            if proof := compute_custody_proof(archive, replica, key):
+            if proof := compute_custody_proof(archive.store, replica, key):
                 challenges.append(_Challenge(replica, key, proof))
         return digests, EpochSet(mask, mask), challenges
 

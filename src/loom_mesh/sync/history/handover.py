@@ -22,11 +22,11 @@ from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyRepo
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
-from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.catch_up.ledger import MAX_LIVE_LAG_EPOCHS
 from loom_mesh.sync.history import replicas
 from loom_mesh.sync.history.custody_server import send_affordable_messages
 from loom_mesh.sync.history.inventory import EpochSet, Inventory, find_servable_epochs
+from loom_mesh.sync.history.ledger_replica import LedgerReplica
 from loom_mesh.sync.history.repair import LedgerView
 from loom_mesh.sync.peers import insert_bounded
 
@@ -84,13 +84,13 @@ class Handover:
         outbox: Outbox,
         budget: TrafficBudget,
         local: LocalState,
-        archive: Archive,
+        replica: LedgerReplica,
         ledger: LedgerView,
         inventory: Inventory,
         list_peers: Callable[[], list[bytes]],
     ) -> None:
         """`list_peers` returns the nodes that can take over, and to which this one can connect."""
-        self._outbox, self._budget, self._archive, self._ledger = outbox, budget, archive, ledger
+        self._outbox, self._budget, self._replica, self._ledger = outbox, budget, replica, ledger
         self.local = local  # The owner keeps it current.
         self._inventory, self._list_peers, self._timers = inventory, list_peers, Timers(outbox)
         self._successors: defaultdict[bytes, _Successor] = defaultdict(_Successor)
@@ -240,7 +240,7 @@ class Handover:
 
     def _list_segments(self, epochs: EpochSet) -> list[tuple[int, EpochSet]]:
         """Return the start of each segment with its part of `epochs`. The first includes the initial weights."""
-        length = self._archive.layout.segment_epochs
+        length = self._replica.layout.segment_epochs
         return [
             (start, part)
             for start in range(0, self._end_epoch, length)
@@ -356,5 +356,5 @@ class Handover:
             _, segment = segments[self._verification_count % len(segments)]
             self._verification_count += 1
             mask = segment.entries | segment.deltas
-            job = functools.partial(find_servable_epochs, self._archive, self._ledger.state, mask, reads_blobs=True)
+            job = functools.partial(find_servable_epochs, self._replica, self._ledger.state, mask, reads_blobs=True)
             self._outbox.submit_job(JobQueue.SNAPSHOT, job, functools.partial(drop_corrupt_epochs, segment))

@@ -6,12 +6,10 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyMessage, EpochRanges
 from loom_mesh.overlay.effects import JobQueue, Outbox
-from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.history.ledger_replica import LedgerReplica
 
 MAX_MISSING_COUNT = 1024  # A search for a peer ends at this many missing deltas, since repair waits for its queue.
 
@@ -70,45 +68,42 @@ class EpochSet:
 
 
 def find_servable_epochs(
-    archive: Archive, state: ChainState, epoch_mask: int, max_missing_count: float = math.inf, reads_blobs: bool = False
+    replica: LedgerReplica,
+    state: ChainState,
+    epoch_mask: int,
+    max_missing_count: float = math.inf,
+    reads_blobs: bool = False,
 ) -> EpochSet:
     """Search the epochs of `epoch_mask`, until `max_missing_count` deltas are missing. `reads_blobs` finds damage.
 
     A peer verifies an entry by the state before its segment, that state's proof and the entries in between. An epoch
     therefore counts only together with those.
     """
-    store, entries, deltas, missing_count = archive.store, 0, 0, 0
+    store, entries, deltas, missing_count = replica.store, 0, 0, 0
 
     def has_slice(digest: bytes) -> bool:
         return store.read_blob(digest) is not None if reads_blobs else store.has_blob(digest)
 
-    if epoch_mask & 1 and archive.rules.genesis.predecessor:
-        missing_blobs = archive.iterate_missing_blobs(archive.read_weights_root(0), reads_blobs)
+    if epoch_mask & 1 and replica.initial_root:
+        missing_blobs = replica.iterate_missing_weight_blobs(reads_blobs)
         entries |= (0 in store.list_snapshots() and not reads_blobs) or not any(missing_blobs)
-    for epochs in archive.layout.list_segments(state.epoch):
+    for epochs in replica.layout.list_segments(state.epoch):
         stop = (epoch_mask & build_epoch_mask(epochs)).bit_length()
-        if not stop or missing_count >= MAX_MISSING_COUNT or not _has_segment_state(archive, state, epochs.start - 1):
+        if not stop or missing_count >= MAX_MISSING_COUNT or not replica.can_prove_segment(state, epochs.start - 1):
             continue
-        for entry in filter(None, itertools.takewhile(bool, map(archive.find_entry, range(epochs.start, stop)))):
-            entries |= (bit := 1 << entry.block.epoch)
+        for epoch, digests in enumerate(replica.iterate_part_digests(range(epochs.start, stop)), epochs.start):
+            entries |= (bit := 1 << epoch)
             if epoch_mask & bit:
-                has_delta = all(map(has_slice, list_part_digests(entry.manifest)))
+                has_delta = all(map(has_slice, digests))
                 deltas, missing_count = deltas | bit * has_delta, missing_count + (not has_delta)
     return EpochSet(entries, deltas)
-
-
-def _has_segment_state(archive: Archive, state: ChainState, start: int) -> bool:
-    try:
-        return not start or bool(archive.read_encoded_state(start) and archive.read_ancestor_block(state, start + 1))
-    except ChainError:
-        return False
 
 
 class Inventory:
     """Caches what has been found on disk. Whoever finds data missing calls `forget_epochs`."""
 
-    def __init__(self, outbox: Outbox, archive: Archive) -> None:
-        self._outbox, self._archive = outbox, archive
+    def __init__(self, outbox: Outbox, replica: LedgerReplica) -> None:
+        self._outbox, self._replica = outbox, replica
         self._found = EpochSet()
         self.deleting = EpochSet()  # A queued job deletes these, and a search that precedes it still finds them.
 
@@ -126,7 +121,7 @@ class Inventory:
             on_done()
 
         unknown, limit = epochs - self.held, math.inf if is_exhaustive else MAX_MISSING_COUNT
-        job = functools.partial(find_servable_epochs, self._archive, state, unknown.entries | unknown.deltas, limit)
+        job = functools.partial(find_servable_epochs, self._replica, state, unknown.entries | unknown.deltas, limit)
         self._outbox.submit_job(JobQueue.SNAPSHOT, job, add_epochs)
 
     def forget_epochs(self, epochs: EpochSet) -> None:

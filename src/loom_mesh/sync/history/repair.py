@@ -10,27 +10,33 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Protocol
 
-from loom_mesh.chain.records import Block
+import msgspec
+
 from loom_mesh.chain.state import ChainState
-from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import CustodyQuery
 from loom_mesh.overlay.effects import JobQueue, Outbox
-from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.catch_up.state_sync import StateSync
-from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EntryDownload
+from loom_mesh.storage.archive import decode_value
+from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EncodedEntryDownload
 from loom_mesh.sync.history import scan as history_scan
 from loom_mesh.sync.history.inventory import EpochSet, Inventory
-from loom_mesh.sync.history.released_ledger import ReleasedLedgerDownload
+from loom_mesh.sync.history.ledger_replica import (
+    EntryImport,
+    LedgerReplica,
+    MissingEntries,
+    MissingState,
+    VerifiedBatch,
+)
 from loom_mesh.sync.history.replicas import sort_holders
 from loom_mesh.sync.history.scan import Content, Holding, MissingBlobs, MissingData
 from loom_mesh.sync.history.server import HANDOVER_RATE_FACTOR
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.state_download import StateDownload
 from loom_mesh.sync.streams import Stream
 
 SHARE_EPOCH_KEY = "ledger_share_epoch"
-PARALLEL_ENTRY_COUNT = 16
+MAX_ENTRY_SOURCE_COUNT = 4096
 PARALLEL_BLOB_COUNT = 4
 MAX_TIMED_OUT_BLOB_COUNT = 2 * PARALLEL_BLOB_COUNT  # Per holding and scan.
 MAX_REQUEST_COUNT = 16
@@ -59,20 +65,17 @@ class History:
         self,
         outbox: Outbox,
         transport_key: bytes,
-        archive: Archive,
+        replica: LedgerReplica,
         ledger: LedgerView,
         inventory: Inventory,
         channels: Mapping[Stream, Channel],
         keeps_history: bool,
     ) -> None:
-        self._outbox, self._transport_key, self._archive, self._ledger = outbox, transport_key, archive, ledger
-        self._layout, self._inventory, self._keeps_history = archive.layout, inventory, keeps_history
+        self._outbox, self._transport_key, self._replica, self._ledger = outbox, transport_key, replica, ledger
+        self._layout, self._inventory, self._keeps_history = replica.layout, inventory, keeps_history
         self._channels = {stream: channels[stream] for stream in (Stream.OLD_LEDGER, Stream.HISTORY)}
-        self._entries = EntryDownload(channels[Stream.OLD_LEDGER], archive.rules, self._store_entries)
-        self._released_ledger = None
-        if isinstance(archive, ReleasedArchive):
-            channel = channels[Stream.OLD_LEDGER]
-            self._released_ledger = ReleasedLedgerDownload(outbox, archive, channel, self._end_download)
+        self._entries = EncodedEntryDownload(channels[Stream.OLD_LEDGER], self._store_entries)
+        self._entry_sources: dict[int, bytes] = {}  # By epoch. A later `VerifiedBatch` can reject an entry.
         for channel in self._channels.values():
             channel.on_progress = self._record_progress
         self._sources: list[bytes] = []
@@ -82,7 +85,8 @@ class History:
         self._share: deque[Holding] = deque()
         self._scan: Iterator[Holding] = iter(())
         self._scan_state, self._scan_first_epoch, self._scan_tick_count = ledger.state, -1, 0
-        self._share_epoch = archive.read_value(SHARE_EPOCH_KEY, int)  # The `first_epoch` of the last complete share.
+        # The `first_epoch` of the last complete share.
+        self._share_epoch = decode_value(replica.store.read_record(SHARE_EPOCH_KEY) or b"", int)
         self._stored_share_epoch = self._share_epoch
         self._scanned: deque[Holding] = deque()  # Taken from `_scan`, and not yet complete.
         self._scan_end_tick: int | None = None  # The `_scan_tick_count` at which `_scan` was exhausted.
@@ -101,8 +105,7 @@ class History:
         self._idle_tick_count: int | None = None  # None unless a download is in progress.
         self._repair_epoch = self._share_timeout_count = 0
         self._peer_delay_ticks = 0  # Until a peer's request may interrupt a repair again.
-        self._parent: ChainState | None = None  # Of the next entry that is downloaded.
-        self._state_sync: StateSync | None = None
+        self._import: EntryImport | None = None
         self._unrequested: deque[bytes] = deque()  # The next blobs of the download.
         self._timed_out_digests: set[bytes] = set()  # Of the current holding.
         self._requested_digests: set[bytes] = set()
@@ -172,7 +175,7 @@ class History:
 
     def request_handover(self, leaver: bytes, missing: EpochSet) -> None:
         """`leaver` holds `missing`, and waits until this node does. Only a successor has an entry 0."""
-        if missing := missing - EpochSet(entries=self._archive.rules.genesis.predecessor is None):
+        if missing := missing - EpochSet(entries=self._replica.initial_root is None):
             self._offered |= missing
             insert_bounded(self._leavers, leaver, HANDOVER_TIMEOUT_TICKS, MAX_LEAVER_COUNT)
 
@@ -186,15 +189,11 @@ class History:
     def cancel_repair(self) -> None:
         if self._idle_tick_count is None:
             return
-        if self._state_sync:
-            self._state_sync.cancel()
-        if self._released_ledger:
-            self._released_ledger.cancel()
-        self._entries.request_entries(self._ledger.state, 0)
+        self._entries.request_epochs((), 0)
         for channel in self._channels.values():
             channel.cancel_fetches()
         self._unrequested, self._requested_digests = deque(), set()
-        self._queue = self._idle_tick_count = self._parent = self._state_sync = None
+        self._queue = self._idle_tick_count = self._import = None
 
     def _start_scan(self) -> None:
         self.cancel_repair()
@@ -203,14 +202,14 @@ class History:
         self._scan_state, self._scan_first_epoch = state, first_epoch
         self._scan_tick_count = self._share_timeout_count = 0
         self._scan_end_tick, self._has_scan_failed = None, False
-        self._share = deque(history_scan.list_ledger_share(self._archive, state, key, first_epoch))
+        self._share = deque(history_scan.list_ledger_share(self._replica, state, key, first_epoch))
         self._scanned, self._scan = deque(), self._iterate_holdings()
 
     def _iterate_holdings(self) -> Iterator[Holding]:
         """The generator reads the ledger only once the share is complete."""
         state, first_epoch = self._ledger.state, self._ledger.first_epoch
         yield from history_scan.iterate_holdings(
-            self._archive, state, self._transport_key, first_epoch, self._keeps_history
+            self._replica, state, self._transport_key, first_epoch, self._keeps_history
         )
 
     def _select_queue(self) -> deque[Holding]:
@@ -248,7 +247,7 @@ class History:
     def _check_next_holding(self) -> None:
         if self._queue is None and (queue := self._select_queue()):
             self._queue = queue
-            job = functools.partial(history_scan.find_missing_data, self._archive, self._ledger.state, queue[0])
+            job = functools.partial(history_scan.find_missing_data, self._replica, self._ledger.state, queue[0])
             on_done = functools.partial(self._start_repair, queue)
             self._outbox.call_when_synced(lambda: self._outbox.submit_job(JobQueue.SNAPSHOT, job, on_done))
 
@@ -326,16 +325,13 @@ class History:
         channel.set_sources(self._list_sources(epochs.start))
         if isinstance(missing, MissingBlobs):
             self._fetch_blobs(channel, epochs.start, missing)
-        elif isinstance(missing, Block):
-            archive, epoch = self._archive, missing.epoch - 1
-            self._state_sync = StateSync(self._outbox, archive, channel, channel, epoch, self._store_state, str(epoch))
-            self._state_sync.on_progress = self._record_progress
-            self._state_sync.start_from_block(missing)
-        elif self._released_ledger:
-            self._released_ledger.start()
-        else:
-            self._parent = missing
+        elif isinstance(missing, MissingState):
+            self._fetch_state(channel, missing)
+        elif isinstance(missing, MissingEntries):
+            self._import = missing.entry_import
             self._store_entries()
+        else:
+            self._store_batch(channel, missing)
 
     def _record_progress(self) -> None:
         """A client's timeout restarts with progress on its own request, or on one that precedes its first attempt."""
@@ -370,21 +366,36 @@ class History:
         for _ in range(PARALLEL_BLOB_COUNT * (HANDOVER_RATE_FACTOR if self._leavers else 1)):
             fetch_next_blob()
 
-    def _store_state(self, state: ChainState | None) -> None:
-        if state:
-            self._outbox.write_values(self._archive.encode_state(state))
-        self._end_download()
+    def _fetch_state(self, channel: Channel, missing: MissingState) -> None:
+        def store_state(data: bytes | None) -> None:
+            if data:
+                self._outbox.write_values({f"state/{missing.epoch}": msgspec.Raw(data)})
+            download.delete_chunks()
+            self._end_download()
+
+        store, epoch = self._replica.store, missing.epoch
+        download = StateDownload(self._outbox, store, channel, epoch, store_state, str(epoch))
+        download.on_progress = self._record_progress
+        download.start(missing.root)
 
     def _store_entries(self) -> None:
-        if (parent := self._parent) is None or not self._queue:
+        if (entry_import := self._import) is None:
             return
-        last_epoch = self._queue[0].epochs[-1]
-        while entry := self._entries.take_successor(parent):
-            state = self._archive.rules.apply_entry(parent, entry)
-            self._outbox.write_values(*self._archive.encode_entry(parent, entry, state, is_latest=False))
+        while (epochs := entry_import.list_next_epochs()) and (
+            result := self._entries.take_entry(epochs[0], entry_import.add_entry)
+        ):
+            source, batch = result
+            insert_bounded(self._entry_sources, epochs[0], source, MAX_ENTRY_SOURCE_COUNT)
+            self._outbox.write_values(batch.values, list(batch.blobs))
             self._record_progress()
-            parent = state
-        self._parent = parent
-        self._entries.request_entries(parent, min(last_epoch, parent.epoch + PARALLEL_ENTRY_COUNT))
-        if parent.epoch >= last_epoch:
+        self._entries.request_epochs(epochs, entry_import.max_entry_bytes)
+        if not epochs:
             self._end_download()
+
+    def _store_batch(self, channel: Channel, batch: VerifiedBatch) -> None:
+        sources = (self._entry_sources.pop(epoch, None) for epoch in batch.invalid_epochs)
+        for source in dict.fromkeys(filter(None, sources)):
+            channel.exclude_source(source)
+        self._outbox.write_values(batch.values)
+        self._record_progress()
+        self._end_download()

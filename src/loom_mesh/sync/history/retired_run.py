@@ -9,10 +9,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainRules
-from loom_mesh.migration.released_archive import ReleasedArchive
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Priority, Transport
@@ -22,25 +19,26 @@ from loom_mesh.overlay.effects import CancelMessages, Effect, JobQueue, Outbox, 
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import Store
 from loom_mesh.storage.retired_store import RetiredStore, get_retired_key
+from loom_mesh.stored_runs.interface import RunLink, RunReader, get_store
 from loom_mesh.sync.catch_up.ledger import Ledger
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.history.custody_server import CustodyServer, send_affordable_messages
 from loom_mesh.sync.history.handover import Handover
 from loom_mesh.sync.history.inventory import EpochSet, Inventory
+from loom_mesh.sync.history.linked_replica import LinkedReplica
 from loom_mesh.sync.history.pieces import PieceChannel, PieceKey, count_piece_bytes
 from loom_mesh.sync.history.repair import History
+from loom_mesh.sync.history.retired_replica import RetiredReplica
 from loom_mesh.sync.history.run_summary import (
     SUMMARY_KEY,
     SUMMARY_STREAM,
+    OpenedRun,
     SummaryDownload,
     create_summary,
-    is_valid_summary,
+    open_summary,
     read_summary,
     split_summary,
-    verify_released_summary,
-    verify_summary,
 )
 from loom_mesh.sync.history.server import HistoryServer
 from loom_mesh.sync.streams import Stream
@@ -57,10 +55,10 @@ class CurrentRun:
     outbox: Outbox
     transport: Transport
     local: LocalState
-    store: Store
+    archive: Archive
     ledger: Ledger
     list_successors: Callable[[], list[bytes]]
-    original_archives: Mapping[bytes, Archive]  # By run id.
+    original_runs: Mapping[bytes, RunReader]  # The node's own stores of them, by run id.
     keeps_history: bool
 
 
@@ -122,26 +120,26 @@ class RetiredEpochs:
         self,
         current: CurrentRun,
         outbox: Outbox,
-        archive: Archive,
+        replica: RetiredReplica,
         ledger: _RetiredLedger,
         channels: Mapping[Stream, Channel],
     ) -> None:
-        key, budget, inventory = current.local.key.transport_key, current.transport.budget, Inventory(outbox, archive)
-        self.archive, self.ledger = archive, ledger
-        self.history = History(outbox, key, archive, ledger, inventory, channels, current.keeps_history)
-        self.server = HistoryServer(outbox, current.transport, archive, key, current.local.plan)
+        key, budget, inventory = current.local.key.transport_key, current.transport.budget, Inventory(outbox, replica)
+        self.replica, self.ledger = replica, ledger
+        self.history = History(outbox, key, replica, ledger, inventory, channels, current.keeps_history)
+        self.server = HistoryServer(outbox, current.transport, replica, current.local, sends_pieces=True)
         self.custody_server = CustodyServer(outbox, budget, ledger, inventory, self.history)
-        self.handover = Handover(outbox, budget, current.local, archive, ledger, inventory, current.list_successors)
+        self.handover = Handover(outbox, budget, current.local, replica, ledger, inventory, current.list_successors)
 
 
 class RetiredRun:
-    def __init__(self, current: CurrentRun, index: int, predecessor: Predecessor) -> None:
+    def __init__(self, current: CurrentRun, index: int, predecessor: RunLink) -> None:
         """`index` is 0 for the direct predecessor."""
         self._current, self._index, self._predecessor, self.run_id = current, index, predecessor, predecessor.run_id
         self._outbox = outbox = _RetiredOutbox(current.outbox, index, self.run_id)
-        archives, transport, account = current.original_archives, current.transport, TrafficAccount.SYNC
-        original, stores = archives.get(self.run_id), {run_id: archive.store for run_id, archive in archives.items()}
-        self._store = RetiredStore(self.run_id, current.store, stores, predecessor.late_proofs or ())
+        transport, account, original = current.transport, TrafficAccount.SYNC, current.original_runs.get(self.run_id)
+        stores = {run_id: get_store(reader) for run_id, reader in current.original_runs.items()}
+        self._store = RetiredStore(self.run_id, current.archive.store, stores, predecessor.encoded_late_proofs)
         self.channels: dict[Stream, PieceChannel] = {}
         for stream in (SUMMARY_STREAM, Stream.OLD_LEDGER, Stream.HISTORY):
             resolver = Resolver(outbox, transport, account, Peer, current.local.timing, self._count_reserved_bytes)
@@ -173,10 +171,7 @@ class RetiredRun:
         self._download.cancel()
         if self.epochs:
             self.epochs.custody_server.is_leaving = True
-            # Peers can verify no entry of genesis version 2 without the last one.
-            archive = self.epochs.archive
-            if not isinstance(archive, ReleasedArchive) or archive.find_entry(archive.last_epoch):
-                self.epochs.handover.start()
+            self.epochs.handover.start()
 
     def start_window(self) -> None:
         local = self._current.local
@@ -231,36 +226,36 @@ class RetiredRun:
         return self.epochs.server.count_reserved_bytes(key) if self.epochs else 0
 
     def _verify_download(self, summary: bytes) -> None:
-        def handle_result(is_valid: bool) -> None:
+        def handle_result(run: OpenedRun | None) -> None:
             self._is_verifying = False
             if self._is_leaving:
                 return
-            if is_valid:
+            if run:
                 self._store_summary(summary)
             else:
                 self._download.reject_result()
 
         self._is_verifying = True
-        job = functools.partial(is_valid_summary, summary, self._predecessor)
+        job = functools.partial(self._open_summary, summary)
         self._outbox.submit_job(JobQueue.SNAPSHOT, job, handle_result)
 
     def _store_summary(self, summary: bytes) -> None:
         if self._open_run(summary):
             self._outbox.write_values({SUMMARY_KEY: summary})
 
+    def _open_summary(self, summary: bytes) -> OpenedRun | None:
+        return open_summary(summary, self._predecessor, self._store, self._current.local.rules.scheme)
+
     def _open_run(self, summary: bytes) -> bool:
         """Return whether `summary` is valid."""
-        current = self._current
-        if verified := verify_summary(summary, self._predecessor):
-            archive = Archive(ChainRules(verified[0], current.local.rules.scheme), self._store)
-        elif released := verify_released_summary(summary, self._predecessor):
-            archive = ReleasedArchive(current.local.rules, self._store, released, self._predecessor)
-        else:
+        if (run := self._open_summary(summary)) is None:
             return False
-        genesis, history_peaks = archive.rules.genesis, verified[1] if verified else ()
-        ledger = _RetiredLedger(current.ledger, self._predecessor.epoch, history_peaks)
-        self.epochs = RetiredEpochs(current, self._outbox, archive, ledger, self.channels)
+        current, end, header = self._current, self._predecessor, run.reader.header
+        replica_type = RetiredReplica if header.has_state_roots else LinkedReplica
+        replica = replica_type(run.reader, self._store, end, current.archive.layout)
+        ledger = _RetiredLedger(current.ledger, end.epoch, run.history_peaks)
+        self.epochs = RetiredEpochs(current, self._outbox, replica, ledger, self.channels)
         self._summary_chunks = split_summary(summary)
-        if genesis.predecessor:
-            self.earlier_run = RetiredRun(current, self._index + 1, genesis.predecessor)
+        if header.predecessor:
+            self.earlier_run = RetiredRun(current, self._index + 1, header.predecessor)
         return True

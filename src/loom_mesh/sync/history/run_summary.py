@@ -4,22 +4,22 @@ import contextlib
 import functools
 import itertools
 from collections.abc import Callable
+from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
-from loom_mesh.chain.genesis import Genesis, Predecessor
-from loom_mesh.chain.records import Block, Digest, Record, hash_block
+from loom_mesh.audit.run_readers import open_identified_run
+from loom_mesh.chain.records import Digest
 from loom_mesh.chain.state import STATE_CHUNK_BYTES
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
-from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes, hash_values
+from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes
 from loom_mesh.crypto.mountain_range import append_leaf, hash_peaks
-from loom_mesh.migration.released_archive import ReleasedArchive
+from loom_mesh.crypto.signatures import BLS, SignatureScheme
 from loom_mesh.network.chunks import ChunkKey
-from loom_mesh.storage.archive import Archive, decode_value
+from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.interface import Store
-from loom_mesh.stored_runs.genesis_2 import records
+from loom_mesh.stored_runs.interface import RunLink, RunReader
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.streams import Stream
@@ -30,47 +30,48 @@ MAX_ACCOUNT_BYTES = 512  # As both a founder and an inherited account.
 SUMMARY_KEY = "summary"
 
 
-class _RunSummary(Record, frozen=True):
+_NIL = msgspec.Raw(msgspec.msgpack.encode(None))
+
+
+class _RunSummary(msgspec.Struct, frozen=True, array_like=True):
+    """The stores of earlier releases hold it too, so it cannot change."""
+
     genesis: bytes  # Canonically encoded, so that it is verified before it is decoded.
-    last_block: Block | None  # None if the run has finalized no epoch.
-    history_peaks: tuple[Digest, ...]  # Before `last_block`.
+    last_block: msgspec.Raw = _NIL  # Nil if the run has finalized no epoch, or has no state roots.
+    history_peaks: tuple[Digest, ...] = ()  # Before `last_block`.
 
 
-def create_summary(archive: Archive, predecessor: Predecessor) -> bytes | None:
-    """Return None if `archive` lacks the epoch that the successor continues."""
-    if isinstance(archive, ReleasedArchive):
-        return msgspec.msgpack.encode(archive.released_genesis)
-    summary = _RunSummary(msgspec.msgpack.encode(archive.rules.genesis, order="deterministic"), None, ())
+class OpenedRun(NamedTuple):
+    reader: RunReader
+    history_peaks: tuple[bytes, ...]  # At the epoch that the successor continues.
+
+
+def create_summary(reader: RunReader, end: RunLink) -> bytes | None:
+    """Return None if the store of `reader` lacks the epoch that the successor continues."""
+    summary = _RunSummary(msgspec.msgpack.encode(reader.genesis, order="deterministic"))
     with contextlib.suppress(ChainError):
-        if epoch := predecessor.epoch:
-            peaks = archive.read_state(epoch - 1).history_peaks
-            summary = replace(summary, last_block=archive.read_entry(epoch).block, history_peaks=peaks)
+        if end.epoch and reader.header.has_state_roots:
+            parent, entry = reader.resume_verifier(end.epoch - 1), reader.read_entry(end.epoch)
+            if parent.block_hash != entry.parent_hash:
+                return None
+            summary = _RunSummary(summary.genesis, msgspec.Raw(entry.encoded_block), parent.history_peaks)
         return msgspec.msgpack.encode(summary)
     return None
 
 
-def verify_summary(data: bytes, predecessor: Predecessor) -> tuple[Genesis, tuple[bytes, ...]] | None:
-    """Return the run's genesis and its history peaks at `predecessor.epoch`."""
-    summary = decode_value(data, _RunSummary)
-    if summary is None or hash_values("genesis", msgspec.Raw(summary.genesis)) != predecessor.run_id:
+def open_summary(data: bytes, end: RunLink, store: Store, scheme: SignatureScheme = BLS) -> OpenedRun | None:
+    """Return None unless `data` describes the run that `end` names."""
+    summary = decode_value(data, _RunSummary) or _RunSummary(data)  # Release 0.3.0 stored a bare genesis too.
+    if (reader := open_identified_run(summary.genesis, end.run_id, store, scheme)) is None:
         return None
-    block, peaks = summary.last_block, summary.history_peaks
-    if (genesis := decode_value(summary.genesis, Genesis)) is None:
+    if not reader.header.has_state_roots:
+        return OpenedRun(reader, ())
+    if not end.epoch:
+        return OpenedRun(reader, (end.run_id,))
+    block, peaks = bytes(summary.last_block), summary.history_peaks
+    if hash_bytes(block) != end.block_hash or reader.decode_block_roots(block).history_root != hash_peaks(peaks):
         return None
-    if block is None:
-        return None if predecessor.epoch else (genesis, (predecessor.run_id,))
-    is_valid = (hash_block(block), block.history_root) == (predecessor.block_hash, hash_peaks(peaks))
-    return (genesis, append_leaf(peaks, block.epoch, predecessor.block_hash)) if is_valid else None
-
-
-def verify_released_summary(data: bytes, predecessor: Predecessor) -> records.Genesis | None:
-    """The summary of genesis version 2 is the genesis."""
-    genesis = decode_value(data, records.Genesis)
-    return records.reset_unhashed_fields(genesis) if genesis and genesis.run_id == predecessor.run_id else None
-
-
-def is_valid_summary(data: bytes, predecessor: Predecessor) -> bool:
-    return bool(verify_released_summary(data, predecessor) or verify_summary(data, predecessor))
+    return OpenedRun(reader, append_leaf(peaks, end.epoch, end.block_hash))
 
 
 def read_summary(store: Store) -> bytes:
@@ -87,10 +88,10 @@ def split_summary(data: bytes) -> dict[ChunkKey, bytes]:
 class SummaryDownload:
     """One peer names the root, so the download is bounded. The owner verifies the result."""
 
-    def __init__(self, channel: Channel, predecessor: Predecessor, on_done: Callable[[bytes], None]) -> None:
+    def __init__(self, channel: Channel, predecessor: RunLink, on_done: Callable[[bytes], None]) -> None:
         self._channel, self._on_done = channel, on_done
         self._max_blob_count = (
-            MAX_SUMMARY_BLOB_COUNT + len(predecessor.accounts) * MAX_ACCOUNT_BYTES // STATE_CHUNK_BYTES
+            MAX_SUMMARY_BLOB_COUNT + predecessor.account_count * MAX_ACCOUNT_BYTES // STATE_CHUNK_BYTES
         )
         self._blobs: dict[bytes, bytes] = {}
         self._source = self._failed_source = self._root = b""

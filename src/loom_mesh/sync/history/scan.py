@@ -1,8 +1,4 @@
-"""Lists the old epochs that a node must hold, and finds what its archive lacks of them.
-
-The mountain range in the current state proves any old block, that block proves the state before it, and that state
-verifies the following certificates.
-"""
+"""Lists the old epochs that a node must hold, and finds what its store lacks of them."""
 
 import bisect
 import itertools
@@ -10,12 +6,17 @@ from collections.abc import Iterator
 from enum import IntEnum
 from typing import NamedTuple, TypeAlias
 
-from loom_mesh.chain.records import Block, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.storage.archive import Archive, MissingBlobError
 from loom_mesh.storage.layout import REPLICA_COUNT, StorageLayout
 from loom_mesh.sync.catch_up.state_sync import MAX_BLOCK_BYTES
 from loom_mesh.sync.history.inventory import EpochSet, build_epoch_mask, iterate_epoch_ranges
+from loom_mesh.sync.history.ledger_replica import (
+    LedgerReplica,
+    MissingEntries,
+    MissingProof,
+    MissingState,
+    VerifiedBatch,
+)
 from loom_mesh.sync.history.replicas import compute_rank, is_delta_holder, is_entry_holder, is_replica
 from loom_mesh.sync.streams import Stream
 
@@ -46,29 +47,30 @@ class MissingBlobs(NamedTuple):
     max_bytes: int
 
 
-# A block stands for the state before it, and a state for the entries after it.
-MissingData: TypeAlias = MissingBlobs | Block | ChainState | None
+MissingData: TypeAlias = MissingBlobs | MissingState | MissingEntries | VerifiedBatch | None
 
 INITIAL_WEIGHTS = Holding(range(1), Content.INITIAL_WEIGHTS)
 INTACT_WEIGHTS = Holding(range(1), Content.INTACT_WEIGHTS)
 
 
-def list_ledger_share(archive: Archive, state: ChainState, transport_key: bytes, first_epoch: int) -> list[Holding]:
+def list_ledger_share(
+    replica: LedgerReplica, state: ChainState, transport_key: bytes, first_epoch: int
+) -> list[Holding]:
     """Return what cannot be recomputed of a node's segments, up to the `first_epoch` to which its ledger skipped."""
-    segments = archive.layout.list_segments(first_epoch)
+    segments = replica.layout.list_segments(first_epoch)
     segments = [epochs for epochs in segments if is_replica(state, transport_key, epochs.start - 1)]
-    holds_weights = archive.rules.genesis.predecessor is not None and is_replica(state, transport_key, 0)
+    holds_weights = replica.initial_root is not None and is_replica(state, transport_key, 0)
     # Consecutive segments yield most proofs and each other's states.
     holdings = [Holding(epochs, content) for content in (Content.ENTRIES, Content.PROOFS) for epochs in segments]
-    return holdings + [INITIAL_WEIGHTS] * (holds_weights and 0 not in archive.store.list_snapshots())
+    return holdings + [INITIAL_WEIGHTS] * (holds_weights and 0 not in replica.store.list_snapshots())
 
 
 def iterate_holdings(
-    archive: Archive, state: ChainState, transport_key: bytes, first_epoch: int, keeps_history: bool
+    replica: LedgerReplica, state: ChainState, transport_key: bytes, first_epoch: int, keeps_history: bool
 ) -> Iterator[Holding]:
     """Yield the deltas of a node's segments, and then everything that it must hold, for a check of every byte."""
-    layout, is_successor = archive.layout, archive.rules.genesis.predecessor is not None
-    if is_successor and (keeps_history or is_replica(state, transport_key, 0) or 0 in archive.store.list_snapshots()):
+    layout, is_successor = replica.layout, replica.initial_root is not None
+    if is_successor and (keeps_history or is_replica(state, transport_key, 0) or 0 in replica.store.list_snapshots()):
         yield INTACT_WEIGHTS
     assigned: list[range] = []
     others: list[range] = []
@@ -137,34 +139,26 @@ def split_stripes(layout: StorageLayout, epochs: range) -> list[range]:
     return [epochs[index : index + length] for index in range(0, len(epochs), length)]
 
 
-def find_missing_data(archive: Archive, state: ChainState, holding: Holding) -> MissingData:
+def find_missing_data(replica: LedgerReplica, state: ChainState, holding: Holding) -> MissingData:
     """Return what must be downloaded next for `holding`, or None if it is complete."""
-    (epochs, content), store = holding, archive.store
+    (epochs, content), store = holding, replica.store
     if content < Content.ENTRIES:
-        digests = [] if 0 in store.list_snapshots() else _list_missing_weight_blobs(archive, reads_leaves=False)
+        digests = [] if 0 in store.list_snapshots() else _list_missing_weight_blobs(replica, reads_leaves=False)
         if content == Content.INTACT_WEIGHTS:
-            digests = digests or _list_missing_weight_blobs(archive, reads_leaves=True)
-        return MissingBlobs(Stream.OLD_LEDGER, digests, archive.rules.genesis.plan.chunk_bytes) if digests else None
-    start = archive.layout.find_segment_start(epochs.start)
-    entries = list(filter(None, itertools.takewhile(bool, map(archive.find_entry, epochs))))
-    try:
-        if (start + 1 in epochs or len(entries) < len(epochs)) and archive.find_stored_state(start) is None:
-            return archive.read_ancestor_block(state, start + 1)
-        if len(entries) < len(epochs):
-            return archive.read_nearest_state(epochs[len(entries)] - 1)
-        for epoch in (epochs.start, *epochs[-2:]) if content >= Content.PROOFS else ():
-            archive.read_ancestor_block(state, epoch)
-    except MissingBlobError as error:
-        return MissingBlobs(Stream.OLD_LEDGER, [error.digest], MAX_BLOCK_BYTES)
-    if content < Content.DELTAS:
-        return None
+            digests = digests or _list_missing_weight_blobs(replica, reads_leaves=True)
+        return MissingBlobs(Stream.OLD_LEDGER, digests, replica.chunk_bytes) if digests else None
+    deltas = list(replica.iterate_part_digests(epochs))
+    missing = replica.find_missing_data(state, epochs, len(deltas), needs_proofs=content >= Content.PROOFS)
+    if isinstance(missing, MissingProof):
+        return MissingBlobs(Stream.OLD_LEDGER, [missing.digest], MAX_BLOCK_BYTES)
+    if missing or content < Content.DELTAS:
+        return missing
     if content == Content.INTACT_DELTAS:
-        digests = [digest for entry in entries for digest in archive.list_missing_parts(entry)]
+        digests = [digest for digest in itertools.chain(*deltas) if store.read_blob(digest) is None]
     else:
-        digests = [item for entry in entries for item in list_part_digests(entry.manifest) if not store.has_blob(item)]
-    return MissingBlobs(Stream.HISTORY, digests, archive.layout.part_bytes) if digests else None
+        digests = [digest for digest in itertools.chain(*deltas) if not store.has_blob(digest)]
+    return MissingBlobs(Stream.HISTORY, digests, replica.layout.part_bytes) if digests else None
 
 
-def _list_missing_weight_blobs(archive: Archive, reads_leaves: bool) -> list[bytes]:
-    missing = archive.iterate_missing_blobs(archive.read_weights_root(0), reads_leaves)
-    return list(itertools.islice(missing, MAX_WEIGHT_CHUNK_COUNT))
+def _list_missing_weight_blobs(replica: LedgerReplica, reads_leaves: bool) -> list[bytes]:
+    return list(itertools.islice(replica.iterate_missing_weight_blobs(reads_leaves), MAX_WEIGHT_CHUNK_COUNT))

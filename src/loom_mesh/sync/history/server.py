@@ -3,15 +3,15 @@
 import sys
 from collections import Counter
 
-from loom_mesh.chain.planner import Plan
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.overlay.effects import Outbox
-from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.chunk_source import ChunkSource
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.sync.chunk_source import ReplicaChunkSource
 from loom_mesh.sync.history.custody import compute_custody_proof
+from loom_mesh.sync.history.ledger_replica import LedgerReplica
 from loom_mesh.sync.history.pieces import count_piece_bytes, select_piece
 from loom_mesh.sync.peers import insert_bounded
 from loom_mesh.sync.streams import Stream
@@ -27,17 +27,11 @@ WINDOW_EPOCHS = 1.5  # In a longer epoch, failed views need the rest of the budg
 
 class HistoryServer:
     def __init__(
-        self,
-        outbox: Outbox,
-        transport: Transport,
-        archive: Archive,
-        transport_key: bytes,
-        successor_plan: Plan | None = None,
+        self, outbox: Outbox, transport: Transport, replica: LedgerReplica, local: LocalState, sends_pieces: bool
     ) -> None:
-        """`successor_plan` is that of the node's own run, if `archive` holds a retired one."""
-        self._outbox, self._transport, self._archive, self._transport_key = outbox, transport, archive, transport_key
-        self._plan, self._chunks = successor_plan or archive.rules.genesis.plan, ChunkSource(archive)
-        self._piece_bytes = count_piece_bytes(successor_plan) if successor_plan else sys.maxsize
+        self._outbox, self._transport, self._store = outbox, transport, replica.store
+        self._transport_key, self._plan, self._chunks = local.key.transport_key, local.plan, ReplicaChunkSource(replica)
+        self._piece_bytes = count_piece_bytes(local.plan) if sends_pieces else sys.maxsize
         self._server = ChunkServer(outbox, transport, TrafficAccount.SYNC, Peer, self._read_chunk, self._get_priority)
         self._server.estimate_size = self._estimate_affordable_size
         self._server.max_peer_bytes, self._rate_factor = 0, 1
@@ -82,7 +76,7 @@ class HistoryServer:
             self._peer_bytes[peer] += sent_bytes
         elif peer not in self._challengers:  # Each proof hashes a slice.
             self._challengers.add(peer)
-            if proof := compute_custody_proof(self._archive, self._transport_key, key):
+            if proof := compute_custody_proof(self._store, self._transport_key, key):
                 self._outbox.send_to_peer(Peer(peer), Chunk(key, proof), TrafficAccount.SYNC)
 
     def _read_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:

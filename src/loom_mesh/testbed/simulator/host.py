@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import NodeSettings
-from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.stored_runs.interface import RunReader
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.hosts import HostProfile
 from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
@@ -61,7 +61,7 @@ class Host:
     adversary: AdversaryConfig | None
     disk: VirtualDisk = field(default_factory=VirtualDisk)
     backup: MemoryStore = field(default_factory=MemoryStore)  # What an "old" disk holds.
-    retired_archives: dict[bytes, Archive] = field(default_factory=dict)  # By run id.
+    retired_archives: dict[bytes, RunReader] = field(default_factory=dict)  # By run id.
     has_stalled_audits: bool = False
     is_mirror_down: bool = False
     start_count: int = 0
