@@ -7,6 +7,7 @@ from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, SignatureReport, SignedVote
+from loom_mesh.node.vote_store import NONCE_KEY
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -114,3 +115,79 @@ def test_stalled_node_that_has_discarded_its_log_names_the_migration():
     simulation, host = pause_after_snapshot(0)
     simulation.restart_process(host, "old")
     assert simulation.run_until(lambda: "loom migrate" in (host.process.core.get_status().stall_reason or ""), 400)
+
+
+def take_memory_snapshot(simulation, host):
+    """Freeze the process and let a new one continue. Return a function that restores the frozen one with its disk."""
+    process, receiver = host.process, host.link.receiver
+    process.clock.set_paused(True)
+    take_snapshots([host])
+    simulation.start_process(host)
+
+    def restore_snapshot():
+        simulation.stop_process(host)
+        host.disk.restore_backup(host.backup)
+        simulation.monitor.record_disk_loss(host)
+        host.process, host.link.receiver, host.is_running = process, receiver, True
+        simulation.monitor.record_start(host, process.core.tip.state.epoch)
+        process.clock.set_paused(False)
+
+    return restore_snapshot
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12)])
+def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs(node_count, restored_count, seed):
+    simulation = Simulation(create_small_config(node_count=node_count, seed=seed))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    restorations = [take_memory_snapshot(simulation, host) for host in simulation.hosts[:restored_count]]
+    assert simulation.run_to_epoch(16)
+    for restore_snapshot in restorations:
+        restore_snapshot()
+    assert not simulation.run_until(lambda: list_forks(simulation), 120)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_voted_since(seed, monkeypatch):
+    simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    aggregators = simulation.hosts[0].process.core.consensus.list_vote_aggregators(0)
+    host, *others = (host for host in simulation.hosts if host.index not in aggregators)
+    restore_snapshot = take_memory_snapshot(simulation, host)
+    for other in others[:3]:
+        other.process.core.consensus.instance._cast_votes = lambda: None
+    simulation.advance_time(120)
+    assert host.process.core.consensus.instance.log.prepared_view >= 0 and simulation.monitor.latest_state.epoch == 4
+    restore_snapshot()
+    written_logs = []
+    monkeypatch.setattr(host.process.core.services.votes, "write_log", written_logs.append)
+    simulation.advance_time(120)
+    assert written_logs == [] and not host.process.core.services.votes.has_log()
+
+
+@pytest.mark.parametrize("paused_count", [1, 3, 7])
+def test_suspended_nodes_keep_their_logs_and_sign_again(paused_count):
+    simulation = Simulation(create_small_config(node_count=7))
+    assert simulation.run_to_epoch(4)
+    hosts = simulation.hosts[:paused_count]
+    for host in hosts:
+        host.process.clock.resume_time = simulation.scheduler.now + 15
+    cores = [host.process.core for host in hosts]
+    simulation.advance_time(15.001)
+    epoch = simulation.monitor.latest_state.epoch
+    assert not any(core.signing.may_sign(core.tip.state.epoch + 1) for core in cores)
+    assert not simulation.run_until(lambda: not all(core.services.votes.has_log() for core in cores), 60)
+    assert all(core.services.votes.get_log_epoch() > epoch + 1 for core in cores)
+
+
+def test_snapshot_with_a_pending_nonce_is_checked_too():
+    simulation = Simulation(create_small_config(node_count=7))
+    assert simulation.run_to_epoch(4)
+    host = simulation.hosts[0]
+    simulation.restart_process(host, "empty")
+    assert simulation.run_until(lambda: host.process.core.archive.read_value(NONCE_KEY, bytes))
+    take_snapshots([host])
+    assert not host.process.core.services.votes.has_log()
+    assert simulation.run_until(host.process.core.services.votes.has_log)
+    simulation.restart_process(host, "old")
+    assert simulation.run_until(lambda: host.process.core.signing.is_checking_rollback, 60)

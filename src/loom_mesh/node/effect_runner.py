@@ -14,7 +14,10 @@ from loom_mesh.overlay.effects import CancelMessages, RecordEvent, SendMessage, 
 
 
 class EffectRunner:
-    def __init__(self, environment: Environment, services: Services, router: MessageRouter) -> None:
+    def __init__(
+        self, environment: Environment, services: Services, router: MessageRouter, before_event: Callable[[], None]
+    ) -> None:
+        self._before_event = before_event
         self._environment, self._services, self._router = environment, services, router
         self._outbox = services.outbox
         self._data_errors: dict[int, str] = {}  # By the `id` of each job that finalization waits for.
@@ -31,18 +34,19 @@ class EffectRunner:
                     self._send_message(effect)
                 case StartTimer():
                     if effect.callback:
-                        expire = functools.partial(self._run_event, effect.handle_expiry)
+                        expire = functools.partial(self.run_event, effect.handle_expiry)
                         environment.clock.call_later(effect.delay_seconds, expire)
                 case RecordEvent(name, fields):
                     environment.record_event(name, fields)
                 case SubmitJob():
-                    environment.jobs.submit_job(effect.queue, functools.partial(self._run_job, effect), self._run_event)
+                    environment.jobs.submit_job(effect.queue, functools.partial(self._run_job, effect), self.run_event)
                 case CancelMessages(tag):
                     environment.transport.cancel_messages(tag)
                 case _:
                     self._services.effects.route_effect(effect)
 
-    def _run_event(self, handler: Callable[[], object]) -> None:
+    def run_event(self, handler: Callable[[], object]) -> None:
+        self._before_event()
         handler()
         self.apply_effects()
 

@@ -41,6 +41,7 @@ class Lifecycle:
 
     def start(self) -> None:
         services, tip = self._services, self._services.tip
+        self._signing.clock_jumps.start()
         services.sync.start()
         if epoch := tip.state.epoch:
             services.consensus.handle_finalization(services.local, services.archive.read_entry(epoch).certificate)

@@ -1,4 +1,4 @@
-"""Asks peers, before the first signature of a process, whether its vote log was rolled back with the whole disk.
+"""Asks peers, after a start or a jump of the clock, whether this node's vote log was rolled back by a snapshot.
 
 The aggregators of this node's votes return its latest signatures, which the log must cover. If the peers that confirmed
 the ledger have just started too, they may share the rollback, so other members are polled for later epochs.
@@ -52,6 +52,7 @@ class RollbackCheck:
         ledger: Ledger,
         poller: Poller,
         list_aggregators: Callable[[int], Sequence[int]],
+        is_first_start: bool,
     ) -> None:
         """`list_aggregators` returns the first receivers of this node's prepare vote in a view of the open epoch."""
         self._outbox, self._votes, self._ledger, self._poller = outbox, votes, ledger, poller
@@ -62,8 +63,9 @@ class RollbackCheck:
         self._pending_polls: dict[Peer, _PendingPoll] = {}
         self._reported_views: dict[int, int] = {}  # By the ledger's epoch.
         self._has_unpolled_members = False
-        self.is_first_start = not votes.has_votes()  # Only its commit votes wait, so that epoch 1 is not delayed.
-        self._is_started = self.has_ended = not votes.has_log()
+        self.is_first_start = is_first_start  # Only its commit votes wait, so that epoch 1 is not delayed.
+        # A stored nonce may have started a log that the rollback has removed.
+        self._is_started = self.has_ended = not (votes.has_log() or votes.has_nonce())
 
     @property
     def is_running(self) -> bool:
@@ -94,6 +96,9 @@ class RollbackCheck:
             for peer in list(self._pending_polls):
                 self._send_poll(peer)
         self._end_if_complete()
+
+    def cancel(self) -> None:
+        self._timers.close()
 
     def handle_report(self, local: LocalState, peer: Peer, report: SignatureReport) -> None:
         if (view := self._pending_queries.pop(peer, None)) is None or local.node_id is None:

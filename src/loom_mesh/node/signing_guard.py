@@ -5,6 +5,8 @@
 - The rollback check has ended. At a first start, only commit votes wait for it.
 - The final round of a handover has not started.
 - The vote log that records the signature is synced.
+
+A snapshot that includes memory is restored without a start, so a jump of the clock revokes the first and the third.
 """
 
 import functools
@@ -14,6 +16,7 @@ from loom_mesh.chain.records import Certificate, Kind, Topic
 from loom_mesh.consensus.effects import WriteVoteLog
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import SignatureReport
+from loom_mesh.node.clock_jumps import ClockJumpDetector
 from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded
 from loom_mesh.node.services import Services
 from loom_mesh.sync.catch_up.ledger import EntriesSkipped, EntryVerified
@@ -22,9 +25,8 @@ from loom_mesh.sync.catch_up.ledger import EntriesSkipped, EntryVerified
 class SigningGuard:
     def __init__(self, services: Services) -> None:
         self._services, self._votes, self._consensus = services, services.votes, services.consensus
-        self._rollback_check = RollbackCheck(
-            services.outbox, services.votes, services.ledger, services.poller, self._consensus.list_vote_aggregators
-        )
+        self._rollback_check = self._create_rollback_check(self._votes.has_log() and not self._votes.has_votes())
+        self.clock_jumps = ClockJumpDetector(services.outbox, self._handle_clock_jump)
         services.effects.subscribe(EntryVerified, lambda effect: self._votes.inspect_entry(effect.parent, effect.entry))
         services.effects.subscribe(EntriesSkipped, self._inspect_skip)
         services.effects.subscribe(RollbackCheckEnded, self._handle_check_end)
@@ -34,6 +36,7 @@ class SigningGuard:
         return self._rollback_check.is_running
 
     def may_sign(self, epoch: int) -> bool:
+        self.clock_jumps.check_clock()  # A snapshot can be taken in the middle of an event.
         instance = self._consensus.instance
         return instance is not None and instance.log.epoch == epoch and self._votes.may_sign(epoch)
 
@@ -72,6 +75,21 @@ class SigningGuard:
         """The sender has no account at the tip, but may have joined in an epoch that a rollback has removed."""
         if certificate.topic.kind == Kind.COMMIT and self.is_checking_rollback and self._consensus.instance:
             self._consensus.instance.handle_certificate(None, certificate)
+
+    def _create_rollback_check(self, is_first_start: bool) -> RollbackCheck:
+        services, list_aggregators = self._services, self._consensus.list_vote_aggregators
+        return RollbackCheck(
+            services.outbox, self._votes, services.ledger, services.poller, list_aggregators, is_first_start
+        )
+
+    def _handle_clock_jump(self, seconds: float) -> None:
+        self._services.outbox.record_event("clock_jumped", seconds=round(seconds, 1))
+        self._votes.disable_signing()
+        if self._consensus.instance:
+            self._consensus.instance.voter.may_sign = False
+        self._rollback_check.cancel()
+        self._rollback_check = self._create_rollback_check(is_first_start=False)
+        self._services.poller.revoke_confirmation()
 
     def _release_signature(self, effect: WriteVoteLog, on_released: Callable[[], object]) -> None:
         if self.may_sign(effect.log.epoch):

@@ -137,6 +137,16 @@ class Poller:
             self._timers.cancel("tick")
             self._timers.schedule("tick", 2 * self._was_partitioned * local.timing.hop_seconds, self._handle_tick)
 
+    def revoke_confirmation(self) -> None:
+        """Catch up as after a start. Replies to earlier polls can be as old as the state of this process."""
+        self._ledger.is_caught_up = self._is_first_start = False
+        self._confirmations.clear()
+        self._send_times.clear()
+        self._recency.discard_observations()  # Peers would take them as proof that this node was not rolled back.
+        self._commit_vote = None
+        self._round_count = self._unconfirmed_round_count = self._observed_epoch = 0
+        self._timers.schedule("tick", 0, self._handle_tick)
+
     def confirm_base(self, base_epoch: int) -> bool:
         """Return whether a task may start on `base_epoch` now. If only evidence is lacking, ask peers for it."""
         if self._ledger.certified_epoch > base_epoch + MAX_BASE_LAG_EPOCHS or self._is_weakly_confirmed():

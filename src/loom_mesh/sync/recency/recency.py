@@ -73,6 +73,9 @@ class Recency:
         if observation.time > self.estimate_time(observation.epoch):
             self._observation = observation
 
+    def discard_observations(self) -> None:
+        self._observation = self._own_observation = Observation(0, -math.inf)
+
     def discard_initial_observation(self) -> None:
         if not self._observation.epoch:
             self._observation = Observation(0, -math.inf)
