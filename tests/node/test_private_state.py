@@ -41,7 +41,9 @@ class Member:
 
     def create_local_state(self, epoch):
         timing = Timing(EPOCH_SECONDS, 0.0, 0.1, 1000.0)
-        return LocalState(self.core.archive.rules, self.core.settings.key, self.tips[epoch].state, timing)
+        return LocalState(
+            self.core.archive.rules, self.core.settings.key, self.tips[epoch].state, timing, self.core.local.progress
+        )
 
     def finalize_epoch(self, epoch):
         self.trainer.add_tip(self.create_local_state(epoch), self.tips[epoch])

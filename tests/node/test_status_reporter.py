@@ -189,9 +189,9 @@ def test_intact_vote_log_is_not_reported_as_lost_after_a_restart_of_all_nodes():
         simulation.advance_time(0.1)
         for host in simulation.hosts[:-1]:
             # The rollback check outlasts three epochs of a fast mesh.
-            host.process.core.services.finalization_time -= 100
+            host.process.core.services.progress.finalization_time -= 100
             reasons.add(host.process.core.get_status().stall_reason or "")
-            host.process.core.services.finalization_time += 100
+            host.process.core.services.progress.finalization_time += 100
     assert not any("was lost" in reason for reason in reasons) and any("rolled back" in reason for reason in reasons)
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import list_recorded_public_addresses
+from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
 from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, LookupReply, NodeAddresses, RecordStored
 from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, STALLED_KEEPALIVE_SECONDS, PathManager
@@ -15,6 +16,7 @@ from loom_mesh.network.sessions import Session
 
 REPUBLISH_SECONDS = 900.0  # A directory node that restarts loses the records of nodes that are not public.
 _MAX_EARLY_LOOKUPS = 128
+_BACKOFF = Backoff(max_exponent=5)
 
 
 @dataclass(slots=True)
@@ -148,7 +150,7 @@ class Directory:
         if now >= publication.next_time and (not publication.unanswered_count or paths.try_count_retry()):
             if publication.unanswered_count > 1:
                 paths.attempt_connection(session)
-            publication.next_time = now + paths.timeout_seconds * 2 ** min(publication.unanswered_count, 5)
+            publication.next_time = now + _BACKOFF.compute_delay(paths.timeout_seconds, publication.unanswered_count)
             publication.unanswered_count += 1
             paths.send_request(session, record)
         elif session.path.address and (record.addresses.local or not is_public(record.reachability)):

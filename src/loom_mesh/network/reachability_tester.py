@@ -18,12 +18,14 @@ from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combi
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_address
+from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
 from loom_mesh.network.path_messages import TOKEN_BYTES, Challenge, DialRequest, NodeAddresses, Response
 from loom_mesh.network.paths import PathManager
 from loom_mesh.network.sessions import Session
 
 RETEST_SECONDS = 600.0
+_BACKOFF = Backoff(max_exponent=16)
 _MAX_RETRY_SECONDS = 30.0
 _DIAL_MARKER = b"\0"  # No version of the datagram format starts with it.
 _HELPERS_PER_ROUND = 2  # In each address family.
@@ -265,14 +267,14 @@ class ReachabilityTester:
         self._test = None
         if not (reachability := combine_levels(primary_level, secondary_level)):
             self._failure_count += 1  # No helper answered, which says nothing about this node's class.
-            self._next_time = paths.clock.time() + min(
-                paths.timeout_seconds * 2 ** min(self._failure_count, 16), _MAX_RETRY_SECONDS
+            self._next_time = paths.clock.time() + _BACKOFF.compute_delay(
+                paths.timeout_seconds, self._failure_count, _MAX_RETRY_SECONDS
             )
             return
         interval_seconds = RETEST_SECONDS * self._random.uniform(0.5, 1)
         if primary_level < PUBLIC and len(test.observations[0]) < _HELPERS_PER_ROUND:
             self._failure_count += 1
-            interval_seconds = min(interval_seconds, paths.timeout_seconds * 2 ** min(self._failure_count, 16))
+            interval_seconds = _BACKOFF.compute_delay(paths.timeout_seconds, self._failure_count, interval_seconds)
         else:
             self._failure_count = 0
         self._next_time = paths.clock.time() + interval_seconds

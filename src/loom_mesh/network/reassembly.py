@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from loom_mesh.network import wire
+from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Clock, Timer
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Admission
@@ -26,6 +27,7 @@ _MIN_LATE_PEERS = 2  # With this many, the cause is probably this node's own lin
 _LATE_PEER_WINDOWS = 2  # For which a peer counts as late.
 _MAX_GAP_INTERVALS = 4
 _TIMER_TOLERANCE_SECONDS = 0.001
+_NACK_BACKOFF, _TAIL_BACKOFF = Backoff(growth=1.5), Backoff(growth=3.0)
 
 
 @dataclass(slots=True, eq=False)
@@ -176,7 +178,9 @@ class Reassembler:
             return math.inf
         timeout = 1.5 * (tail_count + 1) * self._get_interval_seconds(message.session) + _MIN_TAIL_TIMEOUT_SECONDS
         if message.unanswered_nack_count:
-            return max(timeout, message.session.repair_seconds) * 3.0**message.unanswered_nack_count
+            return _TAIL_BACKOFF.compute_delay(
+                max(timeout, message.session.repair_seconds), message.unanswered_nack_count
+            )
         return timeout
 
     def _set_timer(self, message: PartialMessage, due_time: float, now: float) -> None:
@@ -224,7 +228,7 @@ class Reassembler:
         if lost_indices:
             timeout = 2 * (message.session.repair_seconds + self._get_interval_seconds(message.session))
             timeout += reported_count * self._get_interval_seconds(message.session) + message.session.reorder_seconds
-            retry_time = now + timeout * 1.5**message.unanswered_nack_count
+            retry_time = now + _NACK_BACKOFF.compute_delay(timeout, message.unanswered_nack_count)
             message.nack_times.update(dict.fromkeys(lost_indices[:reported_count], retry_time))
             if lost_indices[reported_count - 1] > message.reported_index:
                 message.reported_index = lost_indices[reported_count - 1]

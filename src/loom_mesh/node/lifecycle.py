@@ -107,10 +107,12 @@ class Lifecycle:
             self.finalizer.apply_stored_entries()
 
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
-        services, now = self._services, self._services.outbox.time()
+        services = self._services
         if is_live and self._was_live:
-            services.estimator.record_epoch(now - services.finalization_time)
-        services.tip, services.finalization_time, self._was_live = tip, now, is_live
+            services.estimator.record_epoch(services.progress.count_idle_seconds())
+        services.poller.close_epoch()
+        services.tip, self._was_live = tip, is_live
+        services.progress.record_finalization()
         services.update_local_state()
         local = services.local
         services.outbox.record_event(

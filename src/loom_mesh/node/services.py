@@ -25,6 +25,7 @@ from loom_mesh.node.trainer import TaskMeasured, Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import Outbox, StorageFailed, WriteValues
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.catch_up.admission import TicketExchange
@@ -48,8 +49,8 @@ class Services:
         except ChainError:  # The initial weights of a successor run must be downloaded. These have their size.
             self.tip, has_weights = Tip(rules.create_initial_state(), learner.create_initial_checkpoint()), False
         self.estimator = TimingEstimator(rules.genesis.plan)
-        self.local = local = LocalState(rules, settings.key, self.tip.state, self.estimator.estimate_timing())
-        self.finalization_time = outbox.time()
+        self.progress = ProgressMonitor(outbox, self.estimator.estimate_timing())
+        self.local = local = LocalState(rules, settings.key, self.tip.state, self.progress.timing, self.progress)
         self.writer = StoreWriter(environment, lambda error: outbox.emit(StorageFailed(error)))
         self.votes = VoteStore(archive, settings.key.transport_key, self.writer, environment.generate_entropy)
         self.exchange = Exchange(outbox, transport, learner, local, self._is_training)
@@ -95,7 +96,8 @@ class Services:
         return replace(profile, lacks_history=self.sync.lacks_ledger_share())
 
     def update_local_state(self) -> None:
-        self.local = dataclasses.replace(self.local, state=self.tip.state, timing=self.estimator.estimate_timing())
+        self.progress.timing = self.estimator.estimate_timing()
+        self.local = dataclasses.replace(self.local, state=self.tip.state, timing=self.progress.timing)
 
     def publish_timing(self) -> None:
         self.update_local_state()

@@ -1,4 +1,4 @@
-"""What a state machine may read about its node. It is immutable; the core creates a new one when a part changes."""
+"""What a state machine may read about its node. The node replaces it when the state or the timing changes."""
 
 import functools
 from dataclasses import dataclass
@@ -14,6 +14,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Peer
+from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import Timing
 
 Signed = TypeVar("Signed", Join, Presence, Absence, Verdict)
@@ -25,6 +26,7 @@ class LocalState:
     key: NodeKey
     state: ChainState  # After the latest block that this node has applied.
     timing: Timing
+    progress: ProgressMonitor
 
     @functools.cached_property
     def node_id(self) -> int | None:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from loom_mesh.chain.planner import Plan
+from loom_mesh.network.backoff import Backoff
 
 SAMPLE_COUNT = 7
 MIN_SAMPLE_COUNT = 3
@@ -22,6 +23,7 @@ FLOOR_FACTOR = 1.4
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
 MIN_EPOCH_SHARE = 0.65  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
 MAX_RETRY_EPOCHS = 2
+EPOCH_BACKOFF = Backoff()
 MIN_SPREAD_EPOCH_SHARE = 1 / 8  # Paths close during a long task, and the waits for slow groups differ with its length.
 
 
@@ -58,9 +60,8 @@ class Timing:
 
     def compute_backoff_seconds(self, first_seconds: float, attempt: int) -> float:
         """Retries slow down to less than one per epoch, so a pause costs fewer bytes than the epochs that it lasts."""
-        return min(
-            math.ldexp(first_seconds, min(attempt, 32)), max(first_seconds, MAX_RETRY_EPOCHS * self.epoch_seconds)
-        )
+        max_seconds = max(first_seconds, MAX_RETRY_EPOCHS * self.epoch_seconds)
+        return EPOCH_BACKOFF.compute_delay(first_seconds, attempt, max_seconds)
 
 
 class TimingEstimator:

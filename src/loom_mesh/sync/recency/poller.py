@@ -49,7 +49,6 @@ MAX_REPLIES_PER_PEER = 8
 MAX_UNKNOWN_PEER_REPLIES = 48
 # In epoch durations.
 FOLLOWING_INTERVAL = 0.3
-OVERDUE_DELAY = 2
 PARTITION_DELAY = 2.5
 DOWNLOAD_TIMEOUT = 2
 
@@ -108,7 +107,6 @@ class Poller:
         self.is_retrying_round = False  # A quorum has recently signed a timeout, so the mesh is not in a pause.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
-        self._finalization_time = outbox.time()
         self._planned_seconds = TimingEstimator(local.plan).estimate_timing().min_epoch_seconds
 
     def start(self, is_first_start: bool, get_log_epoch: Callable[[], int | None]) -> None:
@@ -124,13 +122,16 @@ class Poller:
         self._recency.max_unpaced_seconds = max(self._planned_seconds, min(self._estimates.values(), default=0))
         self._recency.update_timing(local.timing)
 
-    def handle_finalization(self, local: LocalState) -> None:
+    def close_epoch(self) -> None:
+        """Call just before the tip advances, while the progress monitor still shows how late it does."""
         self._was_partitioned = self._is_partitioned()
+
+    def handle_finalization(self, local: LocalState) -> None:
         if self._is_weakly_confirmed():
             self._recency.discard_initial_observation()
             self._confirmations = {key: item for key, item in self._confirmations.items() if item.epoch}
         self.update_local_state(local)
-        self._finalization_time, self._round_count, self._refused_base_epoch = self._outbox.time(), 0, None
+        self._round_count, self._refused_base_epoch = 0, None
         self._timers.cancel("behind")
         if local.state.epoch >= max(self._ledger.reported_epoch, self._ledger.state.epoch):
             # Peers confirm only what they have finalized. By the usual tick, a fast mesh would be ahead again.
@@ -373,11 +374,9 @@ class Poller:
             not self._ledger.is_caught_up or self._is_current(self._get_needed_base_epoch(), observation)
         )
 
-    def _count_idle_epochs(self) -> float:
-        return (self._outbox.time() - self._finalization_time) / self._local.timing.epoch_seconds
-
     def _is_partitioned(self) -> bool:
-        return self._ledger.is_caught_up and (self._was_partitioned or self._count_idle_epochs() > PARTITION_DELAY)
+        is_idle = self._local.progress.count_idle_seconds() > PARTITION_DELAY * self._local.timing.epoch_seconds
+        return self._ledger.is_caught_up and (self._was_partitioned or is_idle)
 
     def _get_confirmation_count(self) -> int:
         state = self._ledger.state
@@ -450,7 +449,7 @@ class Poller:
 
     def _handle_tick(self) -> None:
         ledger, state, timing = self._ledger, self._local.state, self._local.timing
-        idle_epoch_count, delay = self._count_idle_epochs(), FOLLOWING_INTERVAL * timing.epoch_seconds
+        delay = FOLLOWING_INTERVAL * timing.epoch_seconds
         if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
             poll_count, delay = 1, timing.epoch_seconds
         elif max(ledger.reported_epoch, ledger.state.epoch) > state.epoch:
@@ -462,7 +461,7 @@ class Poller:
             delay = ROUND_HOPS * timing.hop_seconds
         else:
             poll_count = not state.is_finished and (
-                (idle_epoch_count > OVERDUE_DELAY and not self.is_retrying_round)
+                (self._local.progress.is_overdue() and not self.is_retrying_round)
                 or max(self._claims, default=0) > ledger.certified_epoch
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )
@@ -510,7 +509,7 @@ class Poller:
 
     def send_poll(self, peer: Peer) -> None:
         nonce = self._random.randrange(2**16)
-        if self._peers.record_poll(peer) % POLLS_PER_INTRODUCTION == 0 and self._count_idle_epochs() > OVERDUE_DELAY:
+        if self._peers.record_poll(peer) % POLLS_PER_INTRODUCTION == 0 and self._local.progress.is_overdue():
             self._outbox.emit(IntroductionDue(peer.transport_key))
         self._send_times[peer.transport_key, nonce] = self._outbox.time()
         if len(self._send_times) > MAX_OPEN_POLLS:
