@@ -25,6 +25,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The warning about a second process never ended](duplicate-key-warning.md)
 - [A backup that was restored in place forked the run](in-place-restore.md)
 - [A status called an intact vote log lost](intact-vote-log-reported-lost.md)
+- [A node restored with its memory signed with a rolled-back vote log](memory-snapshots.md)
 - [A moved store counted as a copy after an interrupted start](moved-store-after-crash.md)
 - [A successor with new founders never finalized](new-founder-without-log.md)
 - [A newcomer was told that it had lost its vote log](newcomer-told-of-lost-log.md)

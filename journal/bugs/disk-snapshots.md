@@ -36,6 +36,6 @@ above took 9.5 to 10.2 s instead of 9.5 to 9.7 s (simulated). A restored quorum 
 **No fix is possible** if the restored quorum reaches no other member. Compare two runs: in one, all nodes are killed and a quorum
 restarts. In the other, snapshots are taken at that moment, the mesh goes on, and later the same quorum is restored while the rest is down.
 The quorum has the same disks and messages in both, and must resume in the first. A sole founder restored from before the first join
-is such a quorum. A snapshot with memory has no start, and counts as a key on two machines.
+is such a quorum. A [snapshot with memory](memory-snapshots.md) has no start.
 
 **Test.** `tests/consensus/test_rollback_check.py`.

@@ -1,0 +1,29 @@
+# A node restored with its memory signed with a rolled-back vote log
+
+**Found by** the fault study, among the known issues that have a fix.
+
+**Symptom.** In the simulator, a quorum of 4 or 13 nodes was frozen at epoch 4 and restored at epoch 16, while another member ran.
+All 6 runs forked or voted twice. A single restored node voted again in an epoch in which it had voted, in 3 of 3 runs.
+
+**Cause.** The [rollback check](disk-snapshots.md) ran once per process, and such a snapshot is restored without a start.
+
+**Fix.** `node/clock_jumps.py` reads the clock before each event, and again before a signature is stored or released. After a gap of
+over 10 s, `SigningGuard` treats the process as newly started: peers confirm the ledger again, and a new rollback check follows. The
+real node's clock includes forward jumps of the wall clock, so either clock reveals the gap.
+
+A snapshot with a pending recovery nonce skipped the check, with or without memory, although that nonce may since have started a log.
+It is now checked too.
+
+| Tried | Outcome |
+|---|---|
+| Confirm and check again, but keep the observations of the tip | 3 of 3 runs with 13 nodes still forked. The restored nodes reported finite ages, which peers take as proof of a node that has not restarted, so nobody polled the running member |
+| Measure how late one timer fires | Rejected: a queued message can precede it, and a backlog of a busy process would count as a jump |
+| Only repeat the queries | Rejected: the node would check the epoch in which it was frozen, and then sign in the next |
+
+**Cost.** A node that was suspended for over 10 s shows `syncing`, and votes two round trips later. A mesh that was suspended as a
+whole resumes like one that has restarted.
+
+**Not covered.** A guest whose clocks both continue from the snapshot sees no gap until its wall clock is corrected, and can sign before
+that. Neither is a restore within 10 s detected. The limits of the check itself remain.
+
+**Test.** `tests/consensus/test_rollback_check.py`.
