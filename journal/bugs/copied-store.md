@@ -19,8 +19,10 @@ See also [restores in place](in-place-restore.md) and [stale markers](stale-stor
 
 **Cost.** Moving over `f` whole directories at once, which is any node of a mesh of three, needs the command.
 
-**Open.** A snapshot of a disk or virtual machine keeps the markers, and a store that only 0.2.0 has run has none. So
-[each start asks peers](disk-snapshots.md). File times could reveal a copy of a 0.2.0 store, but not whether it was moved or restored.
-That release allowed the first and forbade the second, so refusing both would halt stored runs that followed its guide. For an initial log of 0.2.0, only file times are compared, which a copy without preserved times can pass.
+**Stores of 0.2.0** have no marker. Release 0.3.0 trusted their logs, so a restored quorum of them forked the run. File times could reveal
+a copy, but not whether it was moved or restored. Such a log now counts as a copy. No node continues those runs in place any more, so
+the only cost is one `--first-start` for each founder of their successor, except the one that creates it.
+
+**Open.** A snapshot of a disk or virtual machine keeps the markers, so [each start asks peers](disk-snapshots.md).
 
 **Test.** `tests/cli/test_restored_keys.py`.

@@ -87,11 +87,11 @@ def test_migrate_names_the_command_for_a_new_key(run_loom, create_successor):
     assert "loom node --genesis successor.json" in run_loom("migrate new --genesis successor.json").stderr
 
 
-def test_unused_key_of_release_0_2_0_founds_a_successor(start_node, request):
+def test_unused_key_of_release_0_2_0_founds_a_successor_after_an_explicit_first_start(run_loom, start_node):
     """A key that has voted in a successor has the same files, once that store and genesis are deleted."""
     shutil.rmtree("new/store")
     with DataDirectory(Path("new")).open_store() as store:
         create_initial_log(store)
-    log = start_node()
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="accepting its log could fork"))
-    assert log == VoteLog(1)
+    assert start_node() is None
+    assert run_loom("keygen --reuse-key --first-start --data-directory new").exit_status == 0
+    assert start_node() == VoteLog(1)

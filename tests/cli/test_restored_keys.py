@@ -16,7 +16,7 @@ from loom_mesh.filesystem import file_identity
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import transfer_vote_log, use_vote_log
 from loom_mesh.node.key_file import create_key_file, read_key_file
-from loom_mesh.node.vote_store import LOG_KEY, create_initial_log
+from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.storage import files
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.disk import DiskStore
@@ -35,17 +35,10 @@ def write_record(name, key, value):
         store.write_batch({key: msgspec.msgpack.encode(value)})
 
 
-@pytest.fixture(params=["with_origin", "without_origin"])
-def generate_key(request, run_loom):
-    """Release 0.2.0 recorded no origin of the log."""
-
+@pytest.fixture
+def generate_key(run_loom):
     def generate(name):
-        if request.param == "with_origin":
-            assert run_loom("keygen --data-directory", name).exit_status == 0
-        else:
-            create_key_file(Path(name, "node.key"))
-            with DataDirectory(Path(name)).open_store() as store:
-                create_initial_log(store)
+        assert run_loom("keygen --data-directory", name).exit_status == 0
         time.sleep(TIMESTAMP_RESOLUTION_SECONDS)
 
     return generate
@@ -160,12 +153,14 @@ def test_store_restored_after_the_key_has_run_with_another_store_has_no_log(run_
     assert read_log_at_start("ada") is None
 
 
-@pytest.mark.xfail(strict=True, reason="a store that only release 0.2.0 has run has no marker")
-def test_restored_store_without_a_recorded_origin_has_no_vote_log(run_loom):
+@pytest.mark.parametrize("log", [VoteLog(1), VoteLog(5)])
+def test_store_without_a_recorded_origin_has_no_vote_log(run_loom, log):
+    """Release 0.2.0 recorded none."""
     create_key_file(Path("ada/node.key"))
-    write_record("ada", LOG_KEY, VoteLog(5))
+    write_record("ada", LOG_KEY, log)
     shutil.copytree("ada", "restored")
     assert read_log_at_start("restored") is None
+    assert not migrate("ada")
 
 
 def test_log_survives_a_move_of_the_stopped_store(run_loom):

@@ -23,8 +23,8 @@ from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import declare_first_start
 from loom_mesh.node.key_file import create_key_file
-from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.disk import DATABASE_NAME
 from tests.node.vote_logs import read_vote_epoch
 
@@ -84,8 +84,7 @@ def nodes(request, tmp_path):
     try:
         for node in nodes:
             node.directory.genesis_path.write_bytes(msgspec.json.encode(genesis))
-            with node.directory.open_store() as store:
-                create_initial_log(store)  # As `loom keygen` does.
+            declare_first_start(node.directory)  # As `loom keygen` does.
             node.start_process()
         for node in nodes:
             node.wait_for_epoch(5)

@@ -126,8 +126,7 @@ def transfer_generated_log(directory: DataDirectory, genesis: Genesis) -> None:
     with DiskStore(path) as store:
         if store.read_record("run_id"):  # The store of an earlier run is the source of `transfer_vote_log`.
             return
-        # Release 0.2.0 ran a successor without discarding this log, for which it recorded no origin.
-        if _read_origin(path) and _has_own_log(directory, store) and not read_recorded_epoch(directory):
+        if _has_own_log(directory, store) and not read_recorded_epoch(directory):
             with DiskStore(directory.get_successor_store_path(genesis.seed)) as successor_store:
                 _create_missing_log(directory, successor_store)
         # An origin without markers invalidates the backups of this store.
@@ -166,15 +165,11 @@ def _has_own_log(directory: DataDirectory, store: DiskStore) -> bool:
 
 
 def _is_original(directory: DataDirectory, store_path: Path, log: bytes | None) -> bool:
-    if origin := _read_origin(store_path):
-        versions = [_parse_marker_name(path)[1] for path in _find_markers(directory, store_path)]
-        is_current = bool(versions) and max(versions) <= _get_log_version(log)
-        return is_current and origin.public_key == _read_public_key(directory)
-    if log != _INITIAL_LOG:
-        return True
-    # Without a recorded origin, an initial log must have been written after the key, and not have been touched since.
-    path = store_path / VOTE_LOG_KEY
-    return path.exists() and directory.key_path.stat().st_ctime_ns <= path.stat().st_ctime_ns <= path.stat().st_mtime_ns
+    """A store without an origin, such as one of release 0.2.0, cannot be told from a copy."""
+    origin = _read_origin(store_path)
+    versions = [_parse_marker_name(path)[1] for path in _find_markers(directory, store_path)]
+    is_current = bool(versions) and max(versions) <= _get_log_version(log)
+    return origin is not None and is_current and origin.public_key == _read_public_key(directory)
 
 
 def _read_public_key(directory: DataDirectory) -> bytes:

@@ -15,9 +15,9 @@ from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.interface import Address, Contact
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import declare_first_start
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.options import NodeOptions
-from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.files import write_atomic_file
 from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, StopReason
 from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
@@ -113,14 +113,13 @@ class Supervisor:
         if directory.key_path.exists():
             return
         write_atomic_file(directory.genesis_path, self._genesis_json)
+        create_key_file(directory.key_path, population.derive_secret(node.slot, node.generation))
+        if not self._is_resumed:  # As `loom keygen` does. A replacement machine derives keys that may have voted.
+            declare_first_start(directory)
         if node.generation:
             identity, run_id = population.create_member(node.slot, node.generation).identity, population.genesis.run_id
             ticket = create_ticket(run_id, population.admission_key, identity, state.epoch, state.block_hash)
             write_atomic_file(directory.ticket_path, msgspec.json.encode(ticket))
-        create_key_file(directory.key_path, population.derive_secret(node.slot, node.generation))
-        if not self._is_resumed:  # As `loom keygen` does. A replacement machine derives keys that may have voted.
-            with directory.open_store() as store:
-                create_initial_log(store)
 
     def kill_nodes(self, nodes: Iterable[Node], reason: StopReason = "killed") -> None:
         """Kill all of `nodes` at one moment, and then reap them."""
