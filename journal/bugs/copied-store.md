@@ -21,7 +21,7 @@ See also [restores in place](in-place-restore.md) and [stale markers](stale-stor
 
 **Stores of 0.2.0** have no marker. Release 0.3.0 trusted their logs, so a restored quorum of them forked the run. File times could reveal
 a copy, but not whether it was moved or restored. Such a log now counts as a copy. No node continues those runs in place any more, so
-the only cost is one `--first-start` for each founder of their successor, except the one that creates it.
+the only cost is one `--first-start` for each founder of their successor.
 
 **Open.** A snapshot of a disk or virtual machine keeps the markers, so [each start asks peers](disk-snapshots.md).
 

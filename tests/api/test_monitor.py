@@ -22,8 +22,9 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.main import main
-from loom_mesh.cli.successor_genesis import derive_genesis
+from loom_mesh.cli.migration.settings import derive_genesis
 from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.network.messages import LossReport
 
 
@@ -367,12 +368,14 @@ def test_successor_keeps_the_alarm_for_the_same_data_and_weights(
     old = create_stored_chain().append_epochs(1)
     old.archive.write_values({BASELINE_KEY: LossBaseline(0, 2.0, adoption_epoch)})
     config = replace(old.genesis.config, data=DataConfig(seed=9)) if has_new_data else old.genesis.config
-    monkeypatch.setattr("loom_mesh.cli.successor_genesis._read_config", lambda *arguments: config)
+    monkeypatch.setattr("loom_mesh.cli.migration.settings._read_config", lambda *arguments: config)
     paths = [old.directory.path / f"{member.identity.name}.json" for member in old.genesis.members]
     for path, member in zip(paths, old.genesis.members, strict=True):
         path.write_bytes(msgspec.json.encode(member))
     arguments = SimpleNamespace(members=paths, config="run.toml", training_data=())
-    predecessor = derive_genesis(old.archive, arguments, None).predecessor
+    predecessor = derive_genesis(
+        old.directory, inherit_current_run(old.genesis, old.tip.state), arguments, None
+    ).predecessor
     chain = create_stored_chain()
     chain.archive.rules.genesis = replace(chain.genesis, predecessor=predecessor)
     monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: 3.0)

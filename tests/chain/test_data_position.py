@@ -14,7 +14,8 @@ from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.data.prepare import prepare_shards
 from loom_mesh.learning.data.sampling import permute_index
 from loom_mesh.learning.data.shards import ShardDataset
-from loom_mesh.migration.successor import inherit_current_run, replace_config
+from loom_mesh.migration.live import inherit_current_run
+from loom_mesh.migration.successor import replace_config
 from tests.chain.test_steering import create_steering
 
 
@@ -60,6 +61,7 @@ def test_successor_with_other_weights_continues_each_pass(create_chain):
         replace(inheritance.state, first_sequence_index=100),
     )
     successor = replace_config(
-        inheritance._replace(config=config, state=state), replace(config, data=create_data(1, 3))
+        inheritance._replace(config=config, predecessor=replace(inheritance.predecessor, state=state)),
+        replace(config, data=create_data(1, 3)),
     )
     assert successor.state.controls[0].data.row_offsets == (("a" * 64, 75), ("b" * 64, -75))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
-from loom_mesh.chain.genesis import Genesis, create_genesis, create_member
+from loom_mesh.chain.genesis import Genesis, create_member
 from loom_mesh.chain.open_credit import list_owned_epochs
 from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.state import ChainState
@@ -18,9 +18,10 @@ from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_ba
 from loom_mesh.learning.interface import Update
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.proofs import iterate_late_proofs
-from loom_mesh.migration.successor import inherit_current_run, replace_config
+from loom_mesh.migration.live import inherit_current_run
+from loom_mesh.migration.successor import derive_successor, replace_config
 
-EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished"}
+EQUAL_FIELDS = {"authority", "controls", "steering_count", "merged_token_count", "is_finished", "used_invitations"}
 CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit_periods", "pending_steering"}
 CONVERTED_FIELDS |= {"open_tasks"}
 RESET_FIELDS = {
@@ -36,7 +37,6 @@ RESET_FIELDS = {
     "all nodes restart": {"missed_heartbeats", "attendance_epoch", "attendance_leaders", "failed_leaders"},
     "roles are drawn again": {"assignments", "next_leader", "omitting_leaders", "merger_miss_counts"},
     "they name epochs that only the old run stores": {"recent", "audits", "restore_points", "proved_tasks"},
-    "an invitation is valid in one run": {"used_invitations"},
     "running nodes declare them again": {"pace_declarations"},
 }
 
@@ -44,9 +44,7 @@ RESET_FIELDS = {
 def migrate_chain(chain, keys=None):
     keys = keys or chain.keys
     members = [create_member(key, "founder", ("127.0.0.1", 1000 + index)) for index, key in enumerate(keys)]
-    config, state, _, predecessor = inherit_current_run(chain.genesis, chain.state)
-    predecessor = replace(predecessor, state=state)
-    chain.genesis = create_genesis(config, state.authority.admission_key, members, b"", chain.scheme, predecessor)
+    chain.genesis = derive_successor(inherit_current_run(chain.genesis, chain.state), members, scheme=chain.scheme)
     chain.keys, chain.rules = list(keys), ChainRules(chain.genesis, chain.scheme)
     chain.state = chain.rules.create_initial_state()
 

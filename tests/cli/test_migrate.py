@@ -187,7 +187,7 @@ def test_accounts_and_unused_tickets_stay_admitted_after_two_migrations(stored_c
     ticket = create_ticket(run_id, chain.keys[0], Identity(key.public_key, key.transport_key, ""), 0, run_id)
     write_json(chain.directory.ticket_path, ticket)
     assert migrate_chain(run_loom, continue_chain(chain).append_epochs(1), founder_count=3).exit_status == 0
-    files = read_run_files(argparse.Namespace(ticket=None, genesis=None), chain.directory)
+    files = read_run_files(argparse.Namespace(ticket=None, genesis=None, run_id=None), chain.directory)
     check_admission(files, key)
     check_admission(RunFiles(files.genesis, None, PeerList()), chain.keys[3])
     with pytest.raises(ValueError, match="not in the genesis"):

@@ -70,7 +70,7 @@ def test_founder_starts_with_its_latest_vote_log_or_after_a_restore_with_none(
             write_json(Path("latest.json"), genesis)
         else:
             if DIRECTORY.genesis_path.exists():
-                run_command("migrate ada --device numpy --genesis latest.json")
+                run_command("migrate ada --device numpy --genesis latest.json --discard-later-epochs")
             run_command("node --device numpy --data-directory ada --genesis latest.json")
             initial_log = vote_once(next_log := VoteLog(step + 2), action == "crash")
             assert initial_log == latest_log or (may_lack_log and initial_log is None), actions

@@ -33,6 +33,7 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.numpy_backend import NumpyBackend
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import use_vote_log
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.storage.interface import VOTE_LOG_KEY
@@ -186,7 +187,7 @@ def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_we
     for index, directory in enumerate(directories):
         key = NodeKey(create_key_file(directory.key_path, hash_values("stored chain", index)))
         if has_vote_logs:
-            with directory.open_store() as store:
+            with directory.open_store() as store, use_vote_log(directory, store):
                 store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(7))})
         with contextlib.closing(UdpSocket(("127.0.0.1", 0))) as udp_socket:
             write_json(Path(f"{index}.json"), create_member(key, f"node{index}", udp_socket.local_address))

@@ -166,8 +166,12 @@ def test_unused_ticket_joins_a_successor_as_the_error_advises(run_loom, create_s
     directory = copy_directory(create_stored_chain().append_epochs(1))
     for command in ("keygen --data-directory new", "admit new/member.json", f"{MIGRATE} ada --members 0.json"):
         assert run_loom(command).exit_status == 0
-    follow, start = f"{MIGRATE} new --genesis ada/genesis.json", "node --device numpy --data-directory new"
-    assert "With an unused ticket" in run_loom(follow).stderr
-    for command in (f"{start} --ticket new/member.ticket.json", follow, start):
-        assert (result := run_loom(command)).exit_status == 0, result.stderr
+    assert "With an unused ticket" in run_loom(f"{MIGRATE} new --genesis ada/genesis.json").stderr
+    start = "node --device numpy --data-directory new"
+    for options in (
+        "--ticket new/member.ticket.json --genesis ada/genesis.json",
+        "--ticket new/member.ticket.json",
+        "",
+    ):
+        assert (result := run_loom(f"{start} {options}")).exit_status == 0, result.stderr
     assert read_genesis(DataDirectory(Path("new"))) == read_genesis(directory)

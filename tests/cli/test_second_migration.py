@@ -14,14 +14,14 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
-from loom_mesh.chain.admission import create_ticket, verify_admission
+from loom_mesh.chain.admission import create_invitation, create_ticket, verify_admission
 from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.chain.records import Identity
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.admit import list_ticket_peers
 from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.files import write_json
-from loom_mesh.cli.invitations import redeem_invitation
+from loom_mesh.cli.invitations import InvitationLine, redeem_invitation
 from loom_mesh.cli.node_files import PeerList, RunFiles, check_admission, list_bootstrap_peers, read_run_files
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
@@ -90,7 +90,9 @@ def test_migration_keeps_known_peers_that_are_no_founders(run_loom, create_store
     chain.directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
     write_json(Path("0.json"), founder)
     assert run_loom(MIGRATE, chain.directory.path, "--members", "0.json").exit_status == 0
-    peers = list_bootstrap_peers(read_run_files(argparse.Namespace(ticket=None, genesis=None), chain.directory), [])
+    peers = list_bootstrap_peers(
+        read_run_files(argparse.Namespace(ticket=None, genesis=None, run_id=None), chain.directory), []
+    )
     assert [item.address for item in peers] == [peer.address]
 
 
@@ -128,7 +130,9 @@ def test_address_that_a_founder_has_changed_survives_two_migrations(run_loom, cr
     for index in range(2):
         write_json(Path(f"{index}.json"), members[index])
         assert run_loom(MIGRATE, directory.path, "--members", *Path().glob("?.json")).exit_status == 0
-        peers = list_bootstrap_peers(read_run_files(argparse.Namespace(ticket=None, genesis=None), directory), [])
+        peers = list_bootstrap_peers(
+            read_run_files(argparse.Namespace(ticket=None, genesis=None, run_id=None), directory), []
+        )
         assert [peer.address for peer in peers] == [members[0].address, new_address]
 
 
@@ -150,8 +154,12 @@ def test_node_follows_after_the_data_of_the_old_run_is_gone(run_loom, create_sto
 
 
 def test_invitation_of_the_retired_run_starts_the_successor(run_loom, follower):
-    files = read_run_files(argparse.Namespace(ticket=None, genesis=None), follower)
-    assert redeem_invitation(SimpleNamespace(run_id=files.genesis.predecessor.run_id), None, files) == files
+    files = read_run_files(argparse.Namespace(ticket=None, genesis=None, run_id=None), follower)
+    run_id, key = files.genesis.predecessor.run_id, NodeKey(bytes(32))
+    line = InvitationLine(run_id, create_invitation(run_id, key, bytes(32), 9), key.public_key, 2, bytes(32), None, "")
+    redeemed = redeem_invitation(line, key, files)
+    assert redeemed._replace(ticket=None) == files
+    assert (redeemed.ticket.run_id, redeemed.ticket.trusted_epoch) == (files.genesis.run_id, 0)
 
 
 def test_successor_has_the_address_of_a_founder_that_has_just_moved(run_loom, monkeypatch):

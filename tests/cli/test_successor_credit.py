@@ -16,9 +16,9 @@ from tests.cli.test_downloaded_run import replace_store_by_downloads
 from tests.cli.test_migrate import write_operator_files
 
 
-def test_credits_include_those_of_a_migration_before_the_first_block(create_stored_chain, tmp_path, capsys):
+def test_migration_credits_no_task_without_a_proof(create_stored_chain, tmp_path, capsys):
     chain, paths = create_stored_chain(), [tmp_path / f"member{index}.json" for index in range(4)]
-    for _ in range(2):  # Both groups merge without their commitments, so only the migration can credit these tasks.
+    for _ in range(2):  # Both groups merge without their commitments, so nobody can prove these tasks.
         chain.append_epoch(contributors=[(1,), (0,)])
     for path, member in zip(paths, chain.genesis.members, strict=True):
         write_json(path, member)
@@ -29,7 +29,7 @@ def test_credits_include_those_of_a_migration_before_the_first_block(create_stor
         return [int(row["credit"]) for row in csv.DictReader(io.StringIO(capsys.readouterr().out))]
 
     assert main(["migrate", str(chain.directory.path), "--device", "numpy", "--members", *map(str, paths)]) == 0
-    assert read_credits() == [2] * 4
+    assert read_credits() == [0] * 4
     assert read_credits("--last-epoch", "2") == [0] * 4
 
 

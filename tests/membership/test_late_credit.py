@@ -10,7 +10,7 @@ from loom_mesh.chain import credit
 from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining, Upgrade
 from loom_mesh.membership import machine
-from loom_mesh.migration.successor import inherit_current_run
+from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.node.membership_store import MembershipStore
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -42,7 +42,7 @@ def count_tasks(simulation, host):
 def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, late_proofs=(), last_state=None):
     last_state = last_state or old.monitor.latest_state
     last_state = old.rules.apply_late_proofs(last_state, late_proofs)[0] if late_proofs else last_state
-    _, state, _, predecessor = inherit_current_run(old.genesis, last_state)
+    state = (predecessor := inherit_current_run(old.genesis, last_state).predecessor).state
     learner = HashLearner(old.config.checkpoint_bytes)
     weights_root = old.rules.hash_checkpoint(learner, learner.create_initial_checkpoint())
     controls = replace(state.controls[-1], is_paused=True)  # No new credit is earned.

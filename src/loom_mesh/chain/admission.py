@@ -57,9 +57,25 @@ def create_invitation(run_id: bytes, admission_key: NodeKey, secret: bytes, expi
     return Invitation(secret, expiry_epoch, admission_key.sign_message(message))
 
 
-def explain_unusable_invitation(state: ChainState, invitation: InvitationProof) -> str | None:
-    if state.epoch > invitation.expiry_epoch:
-        return f"the invitation expired after epoch {invitation.expiry_epoch}"
+def _find_issuing_run(genesis: Genesis, identity: Identity, invitation: InvitationProof) -> tuple[bytes, int] | None:
+    """Return the entry of `genesis.invitation_runs` for which `invitation` has signed `identity`."""
+    for run_id, epoch_offset in genesis.invitation_runs:
+        if verify_update_signature(
+            invitation.public_key, build_admission_message(run_id, identity), invitation.signature
+        ):
+            return run_id, epoch_offset
+    return None
+
+
+def compute_expiry_epoch(genesis: Genesis, identity: Identity, invitation: InvitationProof) -> int:
+    """Return the last epoch of the run of `genesis` in which `invitation` is valid. It can be negative."""
+    issuing_run = _find_issuing_run(genesis, identity, invitation)
+    return invitation.expiry_epoch - (issuing_run[1] if issuing_run else 0)
+
+
+def explain_unusable_invitation(state: ChainState, invitation: InvitationProof, expiry_epoch: int) -> str | None:
+    if state.epoch > expiry_epoch:
+        return f"the invitation expired after epoch {expiry_epoch}" if expiry_epoch >= 0 else "the invitation expired"
     if invitation.invitation_id in state.used_invitations:
         return "the invitation was revoked, or another key has used it"
     return None
@@ -73,14 +89,15 @@ def verify_admission(
     admission: bytes,
     invitation: InvitationProof | None,
 ) -> bool:
-    """Return whether the current admission key admits `identity`. Tickets of earlier runs stay valid."""
-    message, keys = build_admission_message(genesis.run_id, identity), [state.authority.admission_key]
+    """Return whether the current admission key admits `identity`. Tickets and invitations outlast a migration."""
+    keys = [state.authority.admission_key]
     if invitation is None:
         run_ids = genesis.ticket_run_ids
         return any(scheme.verify_signature(keys, build_admission_message(run, identity), admission) for run in run_ids)
-    invitation_message = _build_invitation_message(genesis.run_id, invitation.public_key, invitation.expiry_epoch)
-    return (
-        explain_unusable_invitation(state, invitation) is None
-        and verify_update_signature(invitation.public_key, message, invitation.signature)
-        and scheme.verify_signature(keys, invitation_message, admission)
-    )
+    if (issuing_run := _find_issuing_run(genesis, identity, invitation)) is None:
+        return False
+    run_id, epoch_offset = issuing_run
+    if explain_unusable_invitation(state, invitation, invitation.expiry_epoch - epoch_offset):
+        return False
+    message = _build_invitation_message(run_id, invitation.public_key, invitation.expiry_epoch)
+    return scheme.verify_signature(keys, message, admission)

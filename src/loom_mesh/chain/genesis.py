@@ -66,6 +66,7 @@ class InheritedState(Struct, frozen=True, forbid_unknown_fields=True):
     merged_token_count: int = 0
     is_finished: bool = False
     open_tasks: tuple[OpenTasks, ...] = ()
+    used_invitations: tuple[tuple[bytes, Index], ...] = ()  # As in `ChainState`.
 
 
 def create_default_inheritance(config: RunConfig, admission_key: bytes) -> InheritedState:
@@ -88,8 +89,11 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     accounts: tuple[ExpiredAccount, ...]
     state: InheritedState
     earlier_run_ids: tuple[Digest, ...] = ()  # Its own predecessors, the latest first.
+    earlier_epochs: tuple[Index, ...] = ()  # The epochs at which those were continued, as far as they are known.
     adoption: AdoptWeights | None = None  # If set, the weights are those of its epoch instead of `epoch`.
     replaced_run_ids: tuple[Digest, ...] = ()  # Abandoned successors, whose tickets stay valid.
+    # The earlier runs whose invitations stay valid, each with the epochs from its start to that of this run.
+    invitation_runs: tuple[tuple[Digest, int], ...] = ()
     lowest_loss: float | None = None  # As the migrating node knew it. Only the divergence alarm uses it.
     late_proofs: tuple[LateProof, ...] = ()  # `accounts` includes their credit, and no block does.
 
@@ -142,6 +146,16 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The runs whose tickets admit a node to this one."""
         replaced_run_ids = self.predecessor.replaced_run_ids if self.predecessor else ()
         return self.run_id, *self.ancestor_run_ids, *replaced_run_ids
+
+    @functools.cached_property
+    def invitation_runs(self) -> tuple[tuple[bytes, int], ...]:
+        """The runs whose invitations admit a node to this one, each with the offset of its epoch numbers."""
+        return (self.run_id, 0), *(self.predecessor.invitation_runs if self.predecessor else ())
+
+    def find_continued_epoch(self, run_id: bytes) -> int | None:
+        """Return the last epoch of the earlier run `run_id` that this one builds on."""
+        epochs = (self.predecessor.epoch, *self.predecessor.earlier_epochs) if self.predecessor else ()
+        return dict(zip(self.ancestor_run_ids, epochs, strict=False)).get(run_id)
 
     def find_inherited_account(self, public_key: bytes) -> ExpiredAccount | None:
         accounts, key_hash = self.predecessor.accounts if self.predecessor else (), hash_public_key(public_key)
@@ -198,7 +212,8 @@ def create_genesis(
     if not any(member.address for member in members):
         raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
     plan = create_plan(config, len(members))
-    validate_group_count(config.mesh, len(members))
+    if predecessor is None:  # The other members of a successor follow its founders.
+        validate_group_count(config.mesh, len(members))
     config, plan = _decode_as_stored(config), _decode_as_stored(plan)
     checksum = compute_plan_checksum(config, len(members), plan)
     genesis = Genesis(config, plan, admission_key, tuple(members), seed, checksum, predecessor=predecessor)

@@ -102,7 +102,7 @@ class ChainRules:
             accounts=tuple(Account(member.identity, -1, member.create_profile()) for member in genesis.members),
             removal_epochs={},
             expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
-            used_invitations={},
+            used_invitations=dict(inherited_state.used_invitations),
             registry=tuple(range(len(genesis.members))),
             candidates=Roster((), ()),
             roster_changes=(),

@@ -93,7 +93,7 @@ def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None)
         entries = [(key, address) for key in keys for address in status.network.public_addresses]
     elif location:
         directory = DataDirectory(parse_path(location))
-        entries, public_key = read_known_peers(directory, genesis), _find_running_key(directory)
+        entries, public_key = read_known_peers(directory, genesis.founder_addresses), _find_running_key(directory)
     recorded_keys = {key for key, _ in entries}
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
     advice = "pass a running node's data directory, or the URL of a public node"

@@ -15,8 +15,10 @@ import msgspec
 
 from loom_mesh import PROTOCOL_VERSION, __version__
 from loom_mesh.audit.learner_setup import create_learner
+from loom_mesh.chain.admission import compute_expiry_epoch
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
+from loom_mesh.chain.records import Identity
 from loom_mesh.cli import resources
 from loom_mesh.cli.data_copies import read_stored_state, verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
@@ -165,7 +167,9 @@ class Doctor:
         if not (ticket := files.ticket) or state.epoch or read_known_mesh(self._directory):
             return Finding("ok", f"the {'ticket' if ticket else 'genesis'} admits this key")
         invitation, name = ticket.invitation, "invitation" if ticket.invitation else "ticket"
-        text = f"the invitation is valid until epoch {invitation.expiry_epoch}" if invitation else "the ticket is valid"
+        identity = Identity(key.public_key, key.transport_key, "")
+        expiry_epoch = compute_expiry_epoch(files.genesis, identity, invitation) if invitation else 0
+        text = f"the invitation is valid until epoch {expiry_epoch}" if invitation else "the ticket is valid"
         peers = [*self._list_peers(files), *map(Contact._make, files.genesis.founder_addresses.items())]
         epochs = poll_peers(files.genesis, list(dict.fromkeys(peers))[:MAX_POLLED_PEER_COUNT])
         if invitation and not epochs:
@@ -174,10 +178,10 @@ class Doctor:
         report = query_invitation(files.genesis, [peer for peer in peers if peer.transport_key in epochs], query)
         if report and report.has_account:
             return Finding("ok", f"this key has already joined, and needs no {name}")
-        if invitation and (epoch := statistics.median_high(epochs.values())) > invitation.expiry_epoch:
+        if invitation and (epoch := statistics.median_high(epochs.values())) > expiry_epoch:
             return Finding(
                 "FAIL",
-                f"the invitation expired after epoch {invitation.expiry_epoch}, and the run is at epoch {epoch}; "
+                f"the invitation expired after epoch {expiry_epoch}, and the run is at epoch {epoch}; "
                 "unless this key has already joined, ask the operator for a new one",
             )
         if not report:

@@ -4,20 +4,21 @@ import argparse
 import base64
 import os
 import zlib
-from typing import Annotated
+from typing import Any
 
 import msgspec
-from msgspec import Meta
 
 from loom_mesh.api.http_client import MAX_JSON_BYTES, fetch_json
 from loom_mesh.chain.admission import Invitation, Ticket
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import Digest, Identity, Index, PublicKey, Record
+from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, is_earlier_version
 from loom_mesh.cli.keygen import create_identity
-from loom_mesh.cli.node_files import PeerList, RunFiles
+from loom_mesh.cli.node_files import PeerList, RunFiles, transfer_ticket
 from loom_mesh.cli.options import parse_path
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
+from loom_mesh.stored_runs.interface import decode_genesis
 
 LINE_PREFIX = "loom1-"  # The digit is the version of the format.
 
@@ -29,7 +30,7 @@ class InvitationLine(Record, frozen=True):
     trusted_epoch: Index
     trusted_hash: Digest
     peers: PeerList
-    genesis: Genesis | Annotated[str, Meta(max_length=2000)]  # Or the URL of a node that serves it.
+    genesis: Any  # Of any version, or the URL of a node that serves it.
 
 
 def format_line(line: InvitationLine) -> str:
@@ -74,21 +75,33 @@ def read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> 
 
 
 def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | None) -> RunFiles:
-    """With the `stored` files of the same run, a restart does not depend on the invitation's URL."""
-    if stored and line.run_id in stored.genesis.ancestor_run_ids:  # A container's command always has the option.
-        return stored
-    if stored and stored.genesis.run_id != line.run_id:
-        raise ValueError(
-            f"the invitation is for run {line.run_id.hex()}; if that succeeds the stored run, follow it with "
-            "`loom migrate --genesis`, and otherwise use another --data-directory"
-        )
-    genesis = stored.genesis if stored else line.genesis
-    if isinstance(genesis, str):
-        genesis = fetch_json(genesis, "/v1/genesis", Genesis)
-    if genesis.run_id != line.run_id:
-        raise ValueError(
-            f"the invitation is for run {line.run_id.hex()}, but its URL serves run {genesis.run_id.hex()}"
-        )
+    """`stored` is the run of the directory or of `--genesis`, so a restart does not depend on the invitation's URL."""
+    genesis = stored.genesis if stored else _load_genesis(line)
     proof = line.invitation.sign_identity(line.run_id, Identity(key.public_key, key.transport_key, ""))
     fields = line.run_id, key.public_key, line.invitation.admission, line.trusted_epoch, line.trusted_hash
-    return RunFiles(genesis, Ticket(*fields, invitation=proof, issuer=line.issuer), line.peers)
+    ticket = Ticket(*fields, invitation=proof, issuer=line.issuer)
+    if genesis.run_id == line.run_id:
+        return RunFiles(genesis, ticket, line.peers)
+    if stored and line.run_id in dict(genesis.invitation_runs):
+        return stored._replace(ticket=transfer_ticket(ticket, genesis))
+    if stored and line.run_id in genesis.ancestor_run_ids:  # A container's command always has the option.
+        return stored
+    raise ValueError(
+        f"the invitation is for run {line.run_id.hex()}; if that succeeds the stored run, follow it with "
+        "`loom migrate --genesis`, and otherwise use another --data-directory"
+    )
+
+
+def _load_genesis(line: InvitationLine) -> Genesis:
+    advice = f"also name its successor: {SUCCESSOR_OPTIONS}"
+    encoded = line.genesis if isinstance(line.genesis, str) else msgspec.json.encode(line.genesis)
+    if isinstance(encoded, str):
+        encoded = bytes(fetch_json(encoded, "/v1/genesis", msgspec.Raw))
+    if is_earlier_version(decode_genesis(encoded, GenesisHeader).version):
+        raise ValueError(f"the invitation is for a run of an earlier release; {advice}")
+    if (genesis := decode_genesis(encoded, Genesis)).run_id != line.run_id:
+        raise ValueError(
+            f"the invitation is for run {line.run_id.hex()}, but its URL serves run {genesis.run_id.hex()}; "
+            f"if the run was migrated, {advice}"
+        )
+    return genesis

@@ -3,9 +3,11 @@
 import argparse
 import contextlib
 import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -13,19 +15,20 @@ from loom_mesh.chain.admission import Ticket, build_admission_message
 from loom_mesh.chain.genesis import Genesis, Member, is_valid_address
 from loom_mesh.chain.records import Digest, Identity, NodeAddress
 from loom_mesh.cli.files import Value, read_json, write_json
+from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, add_genesis_options, is_earlier_version, read_named_genesis
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.data.urls import redact_url
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import AddressPolicy
 from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import format_address, parse_address, resolve_address
-from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.known_mesh import read_known_mesh
 from loom_mesh.node.network_setup import read_network_state
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.storage.disk import CorruptStoreError
-from loom_mesh.stored_runs.genesis_2.records import RELEASED_VERSION
 
 
 class PeerList(Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,6 +45,12 @@ class TicketFile(Struct, frozen=True, forbid_unknown_fields=True):
     version: Literal[1] = 1
 
 
+class _EarlierTicketFile(Struct, frozen=True):
+    ticket: Ticket
+    peers: PeerList
+    genesis: GenesisHeader
+
+
 class RunFiles(NamedTuple):
     genesis: Genesis
     ticket: Ticket | None
@@ -49,9 +58,8 @@ class RunFiles(NamedTuple):
 
 
 def add_node_options(parser: argparse.ArgumentParser) -> None:
-    run_options = parser.add_mutually_exclusive_group()
-    run_options.add_argument("--ticket", type=parse_path, metavar="FILE", help="first start of an admitted volunteer")
-    run_options.add_argument("--genesis", type=parse_path, metavar="FILE", help="first start of a genesis member")
+    parser.add_argument("--ticket", type=parse_path, metavar="FILE", help="first start of an admitted volunteer")
+    add_genesis_options(parser, "first start of a founder, or with a ticket or invitation of a migrated run")
     add_data_directory_option(parser)
     parser.add_argument("--threads", type=parse_count, metavar="N", help="most threads that numerical libraries use")
     parser.add_argument(
@@ -118,17 +126,42 @@ def store_member_address(directory: DataDirectory, address: Address) -> None:
             write_json(path, replace(member, address=resolved))
 
 
+def transfer_ticket(ticket: Ticket, successor: Genesis) -> Ticket:
+    """Its signatures stay valid in `successor`, but its trusted checkpoint is of the old run."""
+    return replace(ticket, run_id=successor.run_id, trusted_epoch=0, trusted_hash=successor.run_id)
+
+
+def _read_ticket_file(path: Path, successor: Genesis | None) -> RunFiles:
+    """A ticket of a migrated run admits its key to `successor`."""
+    with contextlib.suppress(UnicodeDecodeError, RecursionError, msgspec.DecodeError):
+        contents = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=_EarlierTicketFile)
+        if successor and contents.ticket.run_id in successor.ticket_run_ids[1:]:
+            return RunFiles(successor, transfer_ticket(contents.ticket, successor), contents.peers)
+        if is_earlier_version(contents.genesis.version):
+            raise ValueError(f"{path} is for a run of an earlier release; also name its successor: {SUCCESSOR_OPTIONS}")
+    ticket_file = read_json(path, TicketFile)
+    return RunFiles(ticket_file.genesis, ticket_file.ticket, ticket_file.peers)
+
+
 def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> RunFiles | None:
     """Return the run that the options name, else the one in `directory`, else None."""
-    if directory.read_genesis_header().version == RELEASED_VERSION:
-        raise ValueError(f"{directory.path} holds a run of an earlier release; continue it with `loom migrate`")
+    if is_earlier_version(directory.read_genesis_header().version):
+        raise ValueError(
+            f"{directory.path} holds a run of an earlier release. Follow its successor with "
+            f"`loom migrate {directory.path} {SUCCESSOR_OPTIONS}`, with the values from the run's operator, who "
+            "creates it with `loom migrate` on one node"
+        )
     stored_genesis = _read_stored_file(directory.genesis_path, Genesis)
+    genesis = read_named_genesis(arguments, stored_genesis) or stored_genesis
     if arguments.ticket:
         if arguments.ticket.resolve() in (directory.ticket_path.resolve(), _get_peers_path(directory).resolve()):
             raise ValueError(f"--ticket {arguments.ticket} is a path that the node writes; move or rename the file")
-        ticket_file = read_json(arguments.ticket, TicketFile)
-        files = RunFiles(ticket_file.genesis, ticket_file.ticket, ticket_file.peers)
-    elif genesis := read_json(arguments.genesis, Genesis) if arguments.genesis else stored_genesis:
+        files = _read_ticket_file(arguments.ticket, genesis)
+        if arguments.genesis and files.genesis != genesis:
+            raise ValueError(
+                f"{arguments.ticket} is for run {files.genesis.run_id.hex()}, which --genesis does not continue"
+            )
+    elif genesis:
         ticket = _read_stored_file(directory.ticket_path, Ticket)
         files = RunFiles(genesis, ticket, _read_stored_file(_get_peers_path(directory), PeerList) or PeerList())
     else:
@@ -141,8 +174,8 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
         if files.genesis.run_id in stored_genesis.ancestor_run_ids:
             advice = "that run was migrated, so omit the option"
         raise ValueError(
-            f"{directory.path} holds run {stored_genesis.run_id.hex()}, but {arguments.ticket or arguments.genesis} "
-            f"is for run {files.genesis.run_id.hex()}; {advice}"
+            f"{directory.path} holds run {stored_genesis.run_id.hex()}, but "
+            f"{arguments.ticket or redact_url(arguments.genesis)} is for run {files.genesis.run_id.hex()}; {advice}"
         )
     return files
 
@@ -182,9 +215,11 @@ def store_run_files(files: RunFiles, directory: DataDirectory) -> None:
         write_json(path, value)
 
 
-def read_known_peers(directory: DataDirectory, genesis: Genesis) -> list[tuple[bytes, Address]]:
+def read_known_peers(
+    directory: DataDirectory, founder_addresses: Mapping[bytes, Address]
+) -> list[tuple[bytes, Address]]:
     """Return the public nodes of known-mesh.json and of the address book. Each is stored only periodically."""
-    known, policy = read_known_mesh(directory), AddressPolicy(genesis.founder_addresses.values())
+    known, policy = read_known_mesh(directory), AddressPolicy(founder_addresses.values())
     entries = list(known.peers if known else ())
     with contextlib.suppress(CorruptStoreError, FileNotFoundError), directory.open_store(read_only=True) as store:
         records = reversed(read_network_state(store).records.items())
@@ -196,7 +231,7 @@ def store_known_peers(directory: DataDirectory, successor: Genesis) -> None:
     """Keep the peers of known-mesh.json, and the latest addresses of founders, whose member files may be outdated."""
     known = read_known_mesh(directory)
     keys = {member.identity.transport_key for member in successor.members} | dict(known.peers if known else ()).keys()
-    entries = [entry for entry in read_known_peers(directory, successor) if entry[0] in keys]
+    entries = [entry for entry in read_known_peers(directory, successor.founder_addresses) if entry[0] in keys]
     if changed := [entry for entry in entries if entry not in successor.founder_addresses.items()]:
         declared = [entry for entry in successor.founder_addresses.items() if entry[0] in dict(changed)]
         stored = _read_stored_file(path := _get_peers_path(directory), PeerList) or PeerList()

@@ -52,11 +52,15 @@ def parse_byte_count(text: str) -> int:
     return round(float(match[1]) * _UNIT_FACTORS[match[2]])
 
 
+def get_default_data_directory() -> str:
+    return os.environ.get("LOOM_DATA_DIRECTORY") or DEFAULT_DATA_DIRECTORY
+
+
 def add_data_directory_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--data-directory",
         type=parse_path,
-        default=os.environ.get("LOOM_DATA_DIRECTORY") or DEFAULT_DATA_DIRECTORY,
+        default=get_default_data_directory(),
         metavar="DIR",
         help=f"holds the node's key and chain (default: $LOOM_DATA_DIRECTORY or {DEFAULT_DATA_DIRECTORY})",
     )

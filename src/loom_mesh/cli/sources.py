@@ -119,12 +119,12 @@ def open_stored_run(
         yield reader
 
 
-def _read_genesis(directory: DataDirectory) -> Any:
+def read_any_genesis(directory: DataDirectory) -> Any:
     return read_json(directory.genesis_path, get_genesis_type(directory.read_genesis_header().version))
 
 
 def read_run_id(directory: DataDirectory) -> bytes:
-    return create_run_reader(_read_genesis(directory), MemoryStore()).header.run_id
+    return create_run_reader(read_any_genesis(directory), MemoryStore()).header.run_id
 
 
 @contextlib.contextmanager
@@ -132,7 +132,7 @@ def _open_store(directory: DataDirectory) -> Iterator[RunReader]:
     # A retired run never catches up.
     recorded_epoch = 0 if directory.is_retired else read_recorded_epoch(directory, counts_last_vote=False)
     with directory.open_store(read_only=True) as store:
-        reader = create_run_reader(_read_genesis(directory), store)
+        reader = create_run_reader(read_any_genesis(directory), store)
         reader.recorded_epoch = recorded_epoch
         reader.read_latest_epoch()
         if store.is_corrupt:  # A failed query may have hidden later entries.

@@ -200,7 +200,7 @@ def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:
 
 def _revoke_invitation(arguments: argparse.Namespace, genesis: Genesis) -> RevokeInvitation:
     line = parse_line(arguments.invitation)
-    if line.run_id != genesis.run_id:
+    if line.run_id not in dict(genesis.invitation_runs):
         raise ValueError(f"the invitation is for run {line.run_id.hex()}, not for run {genesis.run_id.hex()}")
     invitation = line.invitation
     return RevokeInvitation(derive_update_key(invitation.secret)[:INVITATION_ID_BYTES], invitation.expiry_epoch)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
-from loom_mesh.chain.admission import Ticket, explain_unusable_invitation
+from loom_mesh.chain.admission import Ticket, compute_expiry_epoch, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import (
     Aggregate,
@@ -104,4 +104,9 @@ def explain_refused_admission(local: LocalState, ticket: Ticket | None) -> str |
         return "its key is banned, or its ticket was revoked" if expired.is_banned else None
     if ticket is None or (ticket.issuer or local.rules.genesis.admission_key) != state.authority.admission_key:
         return "it has no ticket or invitation from the current admission key"
-    return explain_unusable_invitation(state, ticket.invitation) if ticket.invitation else None
+    if not (invitation := ticket.invitation):
+        return None
+    identity = Identity(local.key.public_key, local.key.transport_key, "")
+    return explain_unusable_invitation(
+        state, invitation, compute_expiry_epoch(local.rules.genesis, identity, invitation)
+    )

@@ -1,96 +1,114 @@
-"""What a successor run inherits from the run that it continues."""
+"""Derives the genesis of a successor from an inheritance. Every function is pure, so all nodes get the same result."""
 
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping, Sequence
 
-import msgspec
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
-from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.genesis import Genesis, InheritedState, Member, Predecessor, create_default_inheritance
-from loom_mesh.chain.open_credit import collect_open_tasks
-from loom_mesh.chain.records import AdoptWeights, ChangeTraining, ExpiredAccount, Identity, Upgrade, hash_public_key
-from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import find_upcoming_adoption
-from loom_mesh.crypto.hashing import DIGEST_BYTES
-from loom_mesh.crypto.signatures import SIGNATURE_BYTES
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.genesis import (
+    Genesis,
+    InheritedState,
+    Member,
+    Predecessor,
+    create_default_inheritance,
+    create_genesis,
+)
+from loom_mesh.chain.open_credit import iterate_owned_tasks
+from loom_mesh.chain.planner import PlanError
+from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, NodeAddress, Profile, Steering, Upgrade
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.signatures import BLS, SIGNATURE_BYTES, SignatureScheme
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.position import continue_reading
-from loom_mesh.learning.training_config import TrainingConfig
-from loom_mesh.stored_runs.environment import convert_data_config, convert_model_config
-from loom_mesh.stored_runs.genesis_2 import records
-from loom_mesh.stored_runs.genesis_2.ledger import Ledger
-
-# The other settings of version 2 tuned its learner, and mean something else to the current one.
-_KEPT_TRAINING_FIELDS = ("seed", "local_step_count", "sequences_per_step", "learning_rate_scale", "micro_batch_size")
+from loom_mesh.migration.interface import Inheritance
 
 
-class Inheritance(NamedTuple):
-    config: RunConfig
-    state: InheritedState
-    members: list[Member]  # The default founders.
-    predecessor: Predecessor  # Without its `weights_root`.
+def derive_successor(
+    inheritance: Inheritance, founders: Sequence[Member], keeps_group_count: bool = False, scheme: SignatureScheme = BLS
+) -> Genesis:
+    """Return a genesis whose `seed` and `predecessor.weights_root` are placeholders.
 
-
-def inherit_released_run(genesis: records.Genesis, ledger: Ledger) -> Inheritance:
-    old = genesis.config
-    mesh = {
-        name: value for name, value in msgspec.structs.asdict(old.mesh).items() if name in MeshConfig.__struct_fields__
-    }
-    training = TrainingConfig(**{name: getattr(old.training, name) for name in _KEPT_TRAINING_FIELDS})
-    config = RunConfig(
-        old.name, convert_model_config(old.model), convert_data_config(old.data), training, MeshConfig(**mesh)
-    )
-    founders = (ledger.accounts[node_id] for node_id in ledger.registry if node_id not in ledger.banned)
-    members = [Member(Identity(*account.identity), account.address, bytes(SIGNATURE_BYTES)) for account in founders]
-    accounts = tuple(
-        ExpiredAccount(hash_public_key(account.identity[0]), account.credit, node_id in ledger.banned)
-        for node_id, account in enumerate(ledger.accounts)
-    )
-    state = replace(
-        create_default_inheritance(config, genesis.admission_key),
-        trained_epoch_count=ledger.epoch,
-        is_finished=0 < (old.mesh.final_epoch or 0) <= ledger.epoch,
-    )
-    predecessor = Predecessor(genesis.run_id, ledger.epoch, ledger.block_hash, bytes(DIGEST_BYTES), accounts, state)
-    return Inheritance(config, state, members, predecessor)
-
-
-def inherit_current_run(genesis: Genesis, state: ChainState) -> Inheritance:
-    """There are no default founders, since the registry has lost its quorum.
-
-    No block of the successor can name an old epoch, so the migration itself performs an upcoming adoption.
+    Its plan is made for all members, also if they follow a few `founders`. A migration ends a halt, so if the groups
+    no longer fit, it lets each era choose their number, unless `keeps_group_count`.
     """
-    pending_steering = tuple(
-        replace(item, epoch=max(0, item.epoch - state.epoch))
-        for item in state.pending_steering
+    config, admission_key = inheritance.config, inheritance.state.authority.admission_key
+    node_count = max(inheritance.planned_node_count, len(inheritance.members))
+    mesh = config.mesh
+    if mesh.expected_node_count is None and len(founders) < node_count:
+        mesh = replace(mesh, expected_node_count=node_count)
+
+    def create_for_group_count(group_count: int | None) -> Genesis:
+        settings = replace(config, mesh=replace(mesh, group_count=group_count))
+        return create_genesis(settings, admission_key, founders, b"", scheme, inheritance.predecessor)
+
+    try:
+        return create_for_group_count(mesh.group_count)
+    except PlanError:
+        if keeps_group_count:
+            raise
+        return create_for_group_count(None)
+
+
+def create_registry_member(identity: Identity, profile: Profile, addresses: Mapping[bytes, NodeAddress]) -> Member:
+    """The chain has verified the possession proof. A public node without a known address starts as a punchable one."""
+    is_reachable = is_public(profile.reachability)
+    return Member(
+        identity,
+        addresses.get(identity.transport_key) if is_reachable else None,
+        bytes(SIGNATURE_BYTES),
+        reachability=0 if is_reachable else profile.reachability,
+        uplink_bytes_per_second=profile.uplink_bytes_per_second,
+        tokens_per_second=profile.tokens_per_second,
+    )
+
+
+def update_addresses(members: Iterable[Member], addresses: Mapping[bytes, NodeAddress]) -> list[Member]:
+    """`addresses` are by transport key. A member that has declared itself unreachable gets none."""
+    return [
+        member
+        if member.reachability and not is_public(member.reachability)
+        else replace(member, address=addresses.get(member.identity.transport_key, member.address))
+        for member in members
+    ]
+
+
+def reschedule_steering(pending_steering: Iterable[Steering], last_epoch: int) -> tuple[Steering, ...]:
+    """Return the scheduled changes in the successor's epochs, without those that the migration itself performs."""
+    return tuple(
+        replace(item, epoch=max(0, item.epoch - last_epoch))
+        for item in pending_steering
         if not isinstance(item.change, AdoptWeights)
         and not (isinstance(item.change, Upgrade) and item.change.protocol_version <= PROTOCOL_VERSION)
     )
-    inherited_state = InheritedState(
-        state.authority,
-        tuple(replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments),
-        state.steering_count,
-        pending_steering,
-        state.trained_epoch_count,
-        state.assignments[0].first_sequence_index,
-        state.merged_token_count,
-        state.is_finished and not state.upgrade,
-        collect_open_tasks(genesis.run_id, state).open_tasks,
+
+
+def add_replaced_runs(predecessor: Predecessor, run_ids: tuple[bytes, ...]) -> Predecessor:
+    """Keep the tickets and invitations of successors that were abandoned before their first block."""
+    offsets = dict.fromkeys(run_ids, 0) | dict(predecessor.invitation_runs)
+    return replace(predecessor, replaced_run_ids=run_ids, invitation_runs=tuple(offsets.items()))
+
+
+def preserves_later_state(successor: Genesis, later: Predecessor) -> bool:
+    """Return whether `successor` has all training, steering, bans and credit of a later epoch of its predecessor.
+
+    That holds for the empty blocks of a paused run. Credit also counts if its task is still provable.
+    """
+    assert successor.predecessor is not None
+    inherited, state = successor.inherited_state, ChainRules(successor).create_initial_state()
+    accounts = {account.key_hash: account for account in successor.predecessor.accounts}
+    for account in later.accounts:
+        kept = accounts.get(account.key_hash) or replace(account, credit=0, is_banned=False)
+        missing_credit = account.credit - kept.credit
+        open_tasks = iterate_owned_tasks(state, account.key_hash) if missing_credit > 0 else ()
+        if account.is_banned > kept.is_banned or missing_credit > sum(len(epochs) for _, epochs in open_tasks):
+            return False
+    return (
+        0 < inherited.merged_token_count == later.state.merged_token_count  # Genesis version 2 does not count tokens.
+        and inherited.steering_count == later.state.steering_count
+        and successor.predecessor.adoption is None
     )
-    predecessor = Predecessor(
-        genesis.run_id,
-        state.epoch,
-        state.block_hash,
-        bytes(DIGEST_BYTES),
-        tuple(list_all_accounts(state)),
-        inherited_state,
-        earlier_run_ids=genesis.ancestor_run_ids,
-        replaced_run_ids=genesis.predecessor.replaced_run_ids if genesis.predecessor else (),
-        adoption=find_upcoming_adoption(state),
-    )
-    return Inheritance(replace(genesis.config, initial_weights_hash=None), inherited_state, [], predecessor)
 
 
 def has_same_content(first: DataConfig, second: DataConfig) -> bool:
@@ -125,7 +143,8 @@ def replace_config(inheritance: Inheritance, config: RunConfig, is_end_requested
             state = replace(state, is_finished=False)
         changes["final_epoch"] = new.final_epoch
     state = replace(state, controls=tuple(replace(controls, **changes) for controls in state.controls))
-    return inheritance._replace(config=replace(config, initial_weights_hash=None), state=state)
+    predecessor = replace(inheritance.predecessor, state=state)
+    return inheritance._replace(config=replace(config, initial_weights_hash=None), predecessor=predecessor)
 
 
 def _relocate_steered_data(state: InheritedState, old: DataConfig, new: DataConfig) -> InheritedState:

@@ -39,6 +39,17 @@ class GenesisHeader(msgspec.Struct, frozen=True):
     seed: bytes = b""
     predecessor: _PredecessorHeader | None = None
 
+    @property
+    def ancestor_run_ids(self) -> tuple[bytes, ...]:
+        return (self.predecessor.run_id, *self.predecessor.earlier_run_ids) if self.predecessor else ()
+
+
+def read_genesis_header(path: Path) -> GenesisHeader:
+    try:
+        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=GenesisHeader)
+    except (FileNotFoundError, UnicodeDecodeError, RecursionError, msgspec.DecodeError):
+        return GenesisHeader()  # Reading the whole genesis reports the cause.
+
 
 class DataDirectory:
     def __init__(self, path: Path, retired_run_id: bytes = b"") -> None:
@@ -116,16 +127,11 @@ class DataDirectory:
 
     def find_predecessor(self) -> "DataDirectory | None":
         """Return the latest earlier run that is stored. The node may have missed the direct predecessor."""
-        header = self.read_genesis_header().predecessor
-        run_ids = (header.run_id, *header.earlier_run_ids) if header else ()
-        runs = (DataDirectory(self.path, run_id) for run_id in run_ids)
+        runs = (DataDirectory(self.path, run_id) for run_id in self.read_genesis_header().ancestor_run_ids)
         return next((run for run in runs if run.genesis_path != self.genesis_path and run.genesis_path.is_file()), None)
 
     def read_genesis_header(self) -> GenesisHeader:
-        try:
-            return msgspec.json.decode(self.genesis_path.read_text(encoding="utf-8-sig"), type=GenesisHeader)
-        except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
-            return GenesisHeader()  # Reading the whole genesis reports the cause.
+        return read_genesis_header(self.genesis_path)
 
     def read_runtime_info(self) -> RuntimeInfo | None:
         try:

@@ -125,7 +125,7 @@ def copy_recording(directory, output_directory, stored_indices):
     shutil.copytree(directory, output_directory, ignore=shutil.ignore_patterns(*TRANSIENT_NAMES))
     for path in list(output_directory.glob("node*/*")):
         is_stored = int(path.parent.name.removeprefix("node")) in stored_indices
-        if not is_stored and path.name not in ("node.key", "member.json", "ticket.json"):
+        if not is_stored and path.name not in ("node.key", "member.json", "ticket.json", "member.ticket.json"):
             (shutil.rmtree if path.is_dir() else Path.unlink)(path)
     for path in list(output_directory.rglob("*.sqlite3")):
         with contextlib.closing(sqlite3.connect(path)) as connection:

@@ -38,7 +38,7 @@ def _find_issuer(state: ChainState, proof: TicketProof) -> bytes | None:
         return None if expired.is_banned else proof.public_key
     if state.has_public_key(proof.public_key):  # Its account decides.
         return None
-    if proof.invitation and explain_unusable_invitation(state, proof.invitation):
+    if proof.invitation and explain_unusable_invitation(state, proof.invitation, proof.invitation.expiry_epoch):
         return None
     return state.authority.admission_key
 

@@ -1,0 +1,47 @@
+"""The options `--genesis` and `--run-id`, which name a genesis as a file or a URL."""
+
+import argparse
+
+from loom_mesh.api.http_client import fetch_json
+from loom_mesh.chain.genesis import GENESIS_VERSION, Genesis
+from loom_mesh.cli.files import read_json
+from loom_mesh.cli.options import parse_path
+from loom_mesh.learning.data.urls import is_url, redact_url
+from loom_mesh.node.data_directory import read_genesis_header
+
+SUCCESSOR_OPTIONS = "--genesis URL --run-id ID"
+
+
+def add_genesis_options(parser: argparse.ArgumentParser, purpose: str) -> None:
+    parser.add_argument(
+        "--genesis", metavar="SOURCE", help=f"{purpose}: a file, a node's URL, or a URL that ends in .json"
+    )
+    parser.add_argument("--run-id", metavar="HEX", help="refuse a --genesis of another run; a URL needs it")
+
+
+def is_earlier_version(version: int) -> bool:
+    return 0 < version < GENESIS_VERSION
+
+
+def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = None) -> Genesis | None:
+    """If `--run-id` names the `stored` genesis, a restart does not depend on the URL."""
+    location, run_id = arguments.genesis, arguments.run_id and arguments.run_id.lower()
+    if not location:
+        if run_id:
+            raise ValueError("--run-id needs --genesis")
+        return None
+    if stored and stored.run_id.hex() == run_id:
+        return stored
+    if not is_url(location):
+        if is_earlier_version(read_genesis_header(path := parse_path(location)).version):
+            raise ValueError(
+                f"{path} is a genesis of an earlier release; pass that of its successor, from the operator"
+            )
+        genesis = read_json(path, Genesis)
+    elif run_id:
+        genesis = fetch_json(location, "" if location.endswith(".json") else "/v1/genesis", Genesis)
+    else:
+        raise ValueError("--genesis with a URL needs --run-id, because anyone can create a genesis; ask the operator")
+    if run_id and genesis.run_id.hex() != run_id:
+        raise ValueError(f"{redact_url(location)} has the genesis of run {genesis.run_id.hex()}, expected {run_id=}")
+    return genesis

@@ -1,0 +1,1 @@
+"""The steps of `loom migrate` that read and write a data directory."""

@@ -1,0 +1,153 @@
+"""The inheritance of a run of genesis version 3 or 4: its frozen state, converted to the live records."""
+
+import contextlib
+import functools
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.genesis import InheritedState, Member, Predecessor
+from loom_mesh.chain.records import (
+    AdoptWeights,
+    Authority,
+    ExpiredAccount,
+    Identity,
+    LateProof,
+    OpenTasks,
+    Profile,
+    Steering,
+)
+from loom_mesh.chain.state import TrainingControls
+from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.crypto.hashing import DIGEST_BYTES
+from loom_mesh.errors import ChainError
+from loom_mesh.learning.checkpoint import resize_forecasts
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.migration.interface import Inheritance
+from loom_mesh.migration.successor import create_registry_member, reschedule_steering
+from loom_mesh.stored_runs.genesis_4.audit.ledger import load_verified_tip
+from loom_mesh.stored_runs.genesis_4.chain.accounts import list_all_accounts
+from loom_mesh.stored_runs.genesis_4.chain.archived_credit import archive_open_tasks
+from loom_mesh.stored_runs.genesis_4.chain.checkpoints import create_commitment_salt, hash_update_key
+from loom_mesh.stored_runs.genesis_4.chain.state import ChainState, MergedResult
+from loom_mesh.stored_runs.genesis_4.chain.steering import find_upcoming_adoption
+from loom_mesh.stored_runs.genesis_4.reader import Genesis4Reader
+from loom_mesh.stored_runs.genesis_4.storage.archive import Archive
+from loom_mesh.stored_runs.interface import ProgressTracker, ReplayOptions
+
+Value = TypeVar("Value")
+
+
+def _convert_record(frozen: Any, live_type: type[Value]) -> Value:
+    """The two types must have the same encoding."""
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(frozen), type=live_type)
+
+
+def count_trained_epochs(state: ChainState, read_state: Callable[[int], ChainState]) -> int:
+    """Leave out the blocks after the last task, which settle credit, and which protocol 1 counts as trained."""
+    epoch_count = state.trained_epoch_count
+    with contextlib.suppress(ChainError):  # A node that has skipped the ledger lacks older states.
+        for epoch in () if state.has_protocol_2 else range(state.epoch, 0, -1):
+            state = state if state.find_assignment(epoch) else read_state(epoch)
+            if not ((assignment := state.find_assignment(epoch)) and 0 < assignment.controls.final_epoch < epoch):
+                break
+            epoch_count -= 1
+    return epoch_count
+
+
+def _collect_open_tasks(run_id: bytes, state: ChainState) -> tuple[OpenTasks, ...]:
+    """Return the tasks that a proof can still credit. Under protocol 1, only a period's attested key is a proof."""
+    if not state.has_protocol_2:
+        results = {
+            (period.group, period.last_epoch): MergedResult(
+                period.first_epoch, hash_update_key(create_commitment_salt(period.last_epoch, period.group), period.key)
+            )
+            for period in state.credit_periods
+            if period.key
+        }
+        state = replace(state, merged_results=results)
+    return _convert_record(archive_open_tasks(run_id, state).archived_tasks, tuple[OpenTasks, ...])
+
+
+class Genesis4Source:
+    def __init__(self, reader: Genesis4Reader) -> None:
+        assert isinstance(reader.archive, Archive)
+        self._reader, self._archive = reader, reader.archive
+
+    def derive_inheritance(self, epoch: int) -> Inheritance:
+        genesis, state = self._reader.genesis, self._reader.add_late_credit(self._reader.verify_state(epoch))
+        earlier, audits, adoption = genesis.predecessor, state.audits, find_upcoming_adoption(state)
+        late_proofs = self._archive.read_late_proofs() if state.is_finished else ()
+        predecessor = Predecessor(
+            run_id=genesis.run_id,
+            epoch=epoch,
+            block_hash=state.block_hash,
+            weights_root=bytes(DIGEST_BYTES),
+            accounts=_convert_record(list_all_accounts(state), tuple[ExpiredAccount, ...]),
+            state=self._convert_state(state),
+            earlier_run_ids=genesis.ancestor_run_ids,
+            earlier_epochs=(earlier.epoch,) if earlier else (),
+            adoption=_convert_record(adoption, AdoptWeights) if adoption else None,
+            replaced_run_ids=(earlier.replaced_run_ids or ()) if earlier else (),
+            invitation_runs=((genesis.run_id, epoch),),  # It has no record of the invitations that earlier runs used.
+            lowest_loss=(earlier.lowest_loss or None) if earlier and not state.controls.adoption_epoch else None,
+            late_proofs=_convert_record(late_proofs, tuple[LateProof, ...]),
+        )
+        return Inheritance(
+            config=_convert_record(replace(genesis.config, initial_weights_hash=None), RunConfig),
+            members=self._list_members(state) if epoch else _convert_record(genesis.members, tuple[Member, ...]),
+            predecessor=predecessor,
+            planned_node_count=genesis.plan.node_count,
+            adoption_epoch=state.controls.adoption_epoch,
+            failed_audit_epochs=tuple(case.epoch for case in audits.alarms),
+            unfinished_audit_count=len(audits.pending) + audits.dropped_count,
+        )
+
+    def _convert_state(self, state: ChainState) -> InheritedState:
+        controls = [replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments]
+        pending_steering = _convert_record(state.pending_steering, tuple[Steering, ...])
+        return InheritedState(
+            authority=_convert_record(state.authority, Authority),
+            controls=_convert_record(controls, tuple[TrainingControls, ...]),
+            steering_count=state.steering_count,
+            pending_steering=reschedule_steering(pending_steering, state.epoch),
+            trained_epoch_count=count_trained_epochs(state, self._reader.verify_state),
+            first_sequence_index=state.assignments[0].first_sequence_index,
+            merged_token_count=state.merged_token_count,
+            is_finished=state.is_finished,
+            open_tasks=_collect_open_tasks(self._reader.genesis.run_id, state),
+            used_invitations=tuple(sorted(state.used_invitations.items())),
+        )
+
+    def _list_members(self, state: ChainState) -> tuple[Member, ...]:
+        members = []
+        for account in (state.accounts[node_id] for node_id in state.registry if node_id not in state.banned):
+            old, identity = account.profile, _convert_record(account.identity, Identity)
+            profile = Profile(old.reachability, old.uplink_bytes_per_second, tokens_per_second=old.tokens_per_second)
+            members.append(create_registry_member(identity, profile, self._reader.genesis.founder_addresses))
+        return tuple(members)
+
+    def load_checkpoint(
+        self,
+        predecessor: Predecessor,
+        learner: SketchLearner,
+        options: ReplayOptions,
+        track_progress: ProgressTracker,
+        may_restore: bool,
+    ) -> Checkpoint:
+        """Both learners have the same tensors."""
+        archive, old_learner, adoption = self._archive, self._reader.bind_learner(options)(), predecessor.adoption
+        epoch = adoption.source_epoch if adoption else predecessor.epoch
+        if adoption and epoch in archive.store.list_snapshots():  # Its ledger entry may not be stored.
+            chunks = read_chunks(adoption.weights_root, functools.partial(archive.read_blob, epoch))
+            checkpoint = old_learner.deserialize_checkpoint(chunks)
+        else:
+            checkpoint = load_verified_tip(archive, old_learner, epoch, track_progress, may_restore).checkpoint
+        return Checkpoint(0, resize_forecasts(Checkpoint(0, checkpoint.tensors), learner.pipeline_depth))
+
+    def find_weights_epoch(self, options: ReplayOptions) -> int:
+        return self._archive.read_latest_tip(self._reader.bind_learner(options)()).state.epoch

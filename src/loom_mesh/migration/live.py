@@ -1,0 +1,101 @@
+"""The inheritance of a run of the live genesis version."""
+
+import functools
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from loom_mesh.audit.ledger import load_verified_tip
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.chain.accounts import list_all_accounts
+from loom_mesh.chain.genesis import Genesis, InheritedState, Predecessor
+from loom_mesh.chain.open_credit import collect_open_tasks
+from loom_mesh.chain.records import LateProof
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import find_upcoming_adoption
+from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.crypto.hashing import DIGEST_BYTES
+from loom_mesh.learning.checkpoint import resize_forecasts
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.migration.interface import Inheritance
+from loom_mesh.migration.successor import create_registry_member, reschedule_steering
+from loom_mesh.storage.archive import Archive
+from loom_mesh.stored_runs.interface import ProgressTracker, ReplayOptions
+
+
+def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequence[LateProof] = ()) -> Inheritance:
+    """`state` includes the credit of `late_proofs`.
+
+    No block of the successor can name an old epoch, so the migration itself performs an upcoming adoption.
+    """
+    earlier, audits = genesis.predecessor, state.audits
+    inherited_state = InheritedState(
+        authority=state.authority,
+        controls=tuple(replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments),
+        steering_count=state.steering_count,
+        pending_steering=reschedule_steering(state.pending_steering, state.epoch),
+        trained_epoch_count=state.trained_epoch_count,
+        first_sequence_index=state.assignments[0].first_sequence_index,
+        merged_token_count=state.merged_token_count,
+        is_finished=state.is_finished and not state.upgrade,
+        open_tasks=collect_open_tasks(genesis.run_id, state).open_tasks,
+        used_invitations=tuple(sorted(state.used_invitations.items())),
+    )
+    predecessor = Predecessor(
+        run_id=genesis.run_id,
+        epoch=state.epoch,
+        block_hash=state.block_hash,
+        weights_root=bytes(DIGEST_BYTES),
+        accounts=tuple(list_all_accounts(state)),
+        state=inherited_state,
+        earlier_run_ids=genesis.ancestor_run_ids,
+        earlier_epochs=(earlier.epoch, *earlier.earlier_epochs) if earlier else (),
+        adoption=find_upcoming_adoption(state),
+        replaced_run_ids=earlier.replaced_run_ids if earlier else (),
+        invitation_runs=tuple((run_id, offset + state.epoch) for run_id, offset in genesis.invitation_runs),
+        lowest_loss=earlier.lowest_loss if earlier and not state.controls.adoption_epoch else None,
+        late_proofs=tuple(late_proofs),
+    )
+    registry = (state.accounts[node_id] for node_id in state.registry if node_id not in state.banned)
+    members = tuple(create_registry_member(item.identity, item.profile, genesis.founder_addresses) for item in registry)
+    return Inheritance(
+        config=replace(genesis.config, initial_weights_hash=None),
+        members=members if state.epoch else genesis.members,
+        predecessor=predecessor,
+        planned_node_count=genesis.plan.node_count,
+        adoption_epoch=state.controls.adoption_epoch,
+        failed_audit_epochs=tuple(case.epoch for case in audits.alarms),
+        unfinished_audit_count=len(audits.pending) + audits.dropped_count,
+    )
+
+
+class LiveSource:
+    def __init__(self, reader: LiveReader) -> None:
+        assert isinstance(reader.archive, Archive)
+        self._reader, self._archive = reader, reader.archive
+
+    def derive_inheritance(self, epoch: int) -> Inheritance:
+        state = self._reader.add_late_credit(self._reader.verify_state(epoch))
+        late_proofs = self._archive.read_late_proofs() if state.is_finished else ()
+        return inherit_current_run(self._reader.genesis, state, late_proofs)
+
+    def load_checkpoint(
+        self,
+        predecessor: Predecessor,
+        learner: SketchLearner,
+        options: ReplayOptions,
+        track_progress: ProgressTracker,
+        may_restore: bool,
+    ) -> Checkpoint:
+        archive, old_learner, adoption = self._archive, self._reader.bind_learner(options)(), predecessor.adoption
+        epoch = adoption.source_epoch if adoption else predecessor.epoch
+        if adoption and epoch in archive.store.list_snapshots():  # Its ledger entry may not be stored.
+            chunks = read_chunks(adoption.weights_root, functools.partial(archive.read_blob, epoch))
+            checkpoint = old_learner.deserialize_checkpoint(chunks)
+        else:
+            checkpoint = load_verified_tip(archive, old_learner, epoch, track_progress, may_restore).checkpoint
+        return Checkpoint(0, resize_forecasts(checkpoint, learner.pipeline_depth))
+
+    def find_weights_epoch(self, options: ReplayOptions) -> int:
+        return self._archive.read_latest_tip(self._reader.bind_learner(options)()).state.epoch

@@ -1,0 +1,274 @@
+"""Continues the runs that releases 0.2.0 and 0.3.0 have stored. `released_runs/record.py` describes most of them."""
+
+import contextlib
+import csv
+import json
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.audit.learner_setup import create_learner
+from loom_mesh.chain.admission import verify_admission
+from loom_mesh.chain.open_credit import iterate_owned_tasks
+from loom_mesh.chain.records import ChangeTraining, Identity, hash_public_key
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.invitations import parse_line
+from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.migration.genesis_4 import count_trained_epochs
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.key_file import read_key_file
+from loom_mesh.stored_runs.interface import ReplayOptions
+
+MIGRATE = "migrate --device numpy"
+TIMEOUT_SECONDS = 400
+REGISTRIES = {
+    "protocol_1": ["node0", "node1", "node2", "node5"],
+    "protocol_2": ["node0", "node1", "node2", "node3", "node6"],
+    "upgraded": ["node0", "node1", "node2", "node3", "node4"],
+    "successor": ["node0", "node1", "node2", "node3"],
+}
+ALL_RUNS = pytest.mark.parametrize("run_name", REGISTRIES, indirect=True)
+
+
+@pytest.fixture(autouse=True)
+def run_name(request, run_loom):
+    name = getattr(request, "param", "protocol_2")
+    shutil.copytree(Path(__file__).parent / "released_runs" / name, ".", dirs_exist_ok=True)
+    for path in Path().rglob("*.key"):
+        path.chmod(0o600)  # Git does not store this mode.
+    return name
+
+
+@pytest.fixture
+def read_output(run_loom):
+    def run_command(command):
+        result = run_loom(command)
+        assert result.exit_status == 0, result.stderr
+        return result.stdout
+
+    return run_command
+
+
+def get_directory(name):
+    return DataDirectory(Path(name))
+
+
+def parse_accounts(text):
+    return {row["key_hash"]: (int(row["credit"]), row["is_banned"]) for row in csv.DictReader(text.splitlines())}
+
+
+def read_key_hash(name):
+    return hash_public_key(NodeKey(read_key_file(get_directory(name).key_path)).public_key)
+
+
+@ALL_RUNS
+def test_successor_has_the_registry_weights_credit_and_bans_of_the_release(read_output, run_name):
+    read_output(f"{MIGRATE} node0")
+    genesis = read_genesis(get_directory("node0"))
+    assert [member.identity.name for member in genesis.members] == REGISTRIES[run_name]
+    run_option = f"--run-id {genesis.run_id.hex()}"
+    assert parse_accounts(read_output(f"credits node0 {run_option}")) == parse_accounts(Path("credits.csv").read_text())
+    read_output(f"export node0 --device numpy --output-directory model {run_option}")
+    assert Path("model/model.safetensors").read_bytes() == Path("export/model.safetensors").read_bytes()
+    assert "needs no migration" in read_output("migrate node0")
+    read_output("verify node0 --device numpy --model export")
+
+
+@ALL_RUNS
+def test_successor_has_the_optimizer_state_and_the_keys(read_output):
+    with open_stored_run(get_directory("node0")) as reader:
+        tip = reader.archive.read_latest_tip(reader.bind_learner(ReplayOptions(device="numpy"))())
+    read_output(f"{MIGRATE} node0")
+    with open_stored_run(get_directory("node0")) as reader:
+        first_tip = reader.archive.read_snapshot(create_learner(reader.genesis.config, device="numpy"), 0)
+    np.testing.assert_equal(dict(first_tip.checkpoint.tensors), dict(tip.checkpoint.tensors))
+    assert first_tip.state.authority.admission_key == NodeKey(read_key_file(Path("admission.key"))).public_key
+    assert first_tip.state.assignments[0].first_sequence_index == tip.state.assignments[0].first_sequence_index
+
+
+def test_successor_has_the_steered_settings_and_the_schedule(read_output):
+    read_output(f"{MIGRATE} node0 --members node0/member.json")
+    genesis = read_genesis(get_directory("node0"))
+    state = ChainRules(genesis).create_initial_state()
+    assert (state.controls.learning_rate_scale, state.steering_count, state.trained_epoch_count) == (0.5, 4, 253)
+    assert [(item.epoch, item.change) for item in state.pending_steering] == [(100_000 - 253, ChangeTraining(6))]
+    assert (genesis.plan.node_count, genesis.config.mesh.group_count) == (6, 4)  # The other members will follow.
+
+
+@ALL_RUNS
+@pytest.mark.parametrize("command", ["node", "doctor"])
+def test_node_names_the_command_that_continues_the_run(run_loom, command):
+    result = run_loom(f"{command} --data-directory node0")
+    assert result.exit_status and "--genesis URL --run-id ID" in " ".join((result.stderr + result.stdout).split())
+
+
+def test_unused_invitation_stays_valid_until_its_expiry_through_two_migrations(read_output):
+    def is_admitted(name, epoch=0):
+        line, rules = parse_line(f"{name}-invitation.txt"), ChainRules(read_genesis(get_directory("node0")))
+        proof, state = line.invitation.sign_identity(line.run_id, identity), rules.create_initial_state()
+        admission = line.invitation.admission
+        return verify_admission(rules.genesis, rules.scheme, replace(state, epoch=epoch), identity, admission, proof)
+
+    identity = Identity((key := NodeKey(bytes(32))).public_key, key.transport_key, "")
+    last_epoch = parse_line("unused-invitation.txt").invitation.expiry_epoch - 253
+    for members in ("node0/member.json", "node0/member.json node1/member.json"):
+        read_output(f"{MIGRATE} node0 --members {members}")
+        assert [is_admitted(name) for name in ("unused", "used", "revoked")] == [True, False, False]
+        assert is_admitted("unused", last_epoch) and not is_admitted("unused", last_epoch + 1)
+    shutil.copy("node0/genesis.json", "genesis.json")
+    read_output("steer revoke unused-invitation.txt --source node0")
+
+
+@pytest.mark.parametrize(
+    "option", ["--invitation unused-invitation.txt", "--ticket node7/member.ticket.json", "--genesis genesis.json"]
+)
+def test_first_start_with_a_file_of_the_old_run_asks_for_the_successor(run_loom, option):
+    result = run_loom(f"node --data-directory node7 {option}")
+    assert result.exit_status == 2 and "earlier release" in result.stderr and "its successor" in result.stderr
+
+
+def test_member_with_later_epochs_refuses_the_successor_of_one_that_stopped_earlier(run_loom, read_output):
+    read_output(f"{MIGRATE} node4")
+    result = run_loom(f"{MIGRATE} node0 --genesis node4/genesis.json")
+    assert result.exit_status == 2 and "epoch 253 was finalized" in result.stderr
+
+
+@pytest.mark.parametrize("run_name", ["successor"], indirect=True)
+def test_member_that_missed_a_migration_of_the_release_follows(read_output):
+    read_output(f"{MIGRATE} node0")
+    assert "Warning" not in read_output(f"{MIGRATE} node4 --genesis node0/genesis.json")
+    assert read_genesis(get_directory("node4")) == read_genesis(get_directory("node0"))
+
+
+@pytest.mark.parametrize("run_name", ["protocol_1"], indirect=True)
+@pytest.mark.parametrize(("final_epoch", "last_task_epoch"), [(0, 104), (101, 101), (1, 101), (90, 90)])
+def test_blocks_after_the_last_task_are_no_trained_epochs(final_epoch, last_task_epoch):
+    """A `final_epoch` of 1 stops a run at once."""
+
+    def end_training(assignment):
+        controls = replace(assignment.controls, final_epoch=final_epoch)
+        return replace(assignment, controls=controls) if assignment.epoch > last_task_epoch else assignment
+
+    def read_state(epoch):
+        state = reader.read_state(epoch)
+        recent = tuple(replace(item, assignment=end_training(item.assignment)) for item in state.recent)
+        return replace(state, recent=recent, assignments=tuple(map(end_training, state.assignments)))
+
+    with open_stored_run(get_directory("node0")) as reader:
+        assert count_trained_epochs(read_state(104), read_state) == last_task_epoch
+
+
+class Nodes:
+    """Real processes on the ports that the stored run fixes. It reserves them, since another test may use them."""
+
+    def __init__(self, cleanup):
+        self._cleanup, self._processes = cleanup, []
+        members = [json.loads(path.read_bytes()) for path in Path().glob("node*/member.json")]
+        members += json.loads(Path("genesis.json").read_bytes())["members"]
+        addresses = sorted({tuple(member["address"]) for member in members if member["address"]})
+        self._sockets = {address: self._reserve_address(address) for address in addresses}
+
+    def _reserve_address(self, address):
+        def try_bind():
+            with contextlib.suppress(OSError):
+                udp_socket.bind(address)
+                return True
+
+        udp_socket = self._cleanup.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        self.wait_until(try_bind)
+        return udp_socket
+
+    def wait_until(self, predicate):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not (result := predicate()):
+            assert time.monotonic() < deadline and all(process.poll() is None for process in self._processes)
+            time.sleep(0.5)
+        return result
+
+    def start_node(self, name, options=""):
+        """Return the URL of its API."""
+        path = Path(name, "member.json")
+        host, port = (path.exists() and json.loads(path.read_bytes())["address"]) or ("127.0.0.1", 0)
+        if port:
+            self._sockets[host, port].close()
+        command = f"node --api {host}:0 --device numpy --threads 1 --listen {host}:{port} --data-directory {name}"
+        process = subprocess.Popen([sys.executable, "-m", "loom_mesh", *command.split(), *options.split()])
+        self._processes.append(self._cleanup.enter_context(process))
+        self._cleanup.callback(process.kill)
+        return self.wait_until(get_directory(name).read_runtime_info).api_url
+
+
+@pytest.fixture
+def nodes(run_name):
+    with contextlib.ExitStack() as cleanup:
+        yield Nodes(cleanup)
+
+
+def read_latest_state(name):
+    with open_stored_run(get_directory(name)) as reader:
+        return reader.read_state(reader.read_latest_epoch())
+
+
+def count_inherited_tasks(state, genesis, name):
+    owned = iterate_owned_tasks(state, read_key_hash(name))
+    return sum(len(epochs) for tasks, epochs in owned if genesis.predecessor.run_id.startswith(tasks.run_prefix))
+
+
+def test_members_and_newcomers_follow_one_founder_and_prove_their_open_tasks(run_loom, read_output, nodes):
+    read_output(f"{MIGRATE} node0 --members node0/member.json")
+    read_output("keygen --reuse-key --first-start --data-directory node0")  # The stored directory is a copy.
+    genesis, url = read_genesis(get_directory("node0")), nodes.start_node("node0")
+    assert "needs --run-id" in run_loom(f"{MIGRATE} node4 --genesis {url}").stderr
+    assert "expected run_id" in run_loom(f"{MIGRATE} node4 --genesis {url} --run-id {'0' * 64}").stderr
+    read_output(f"{MIGRATE} node4 " + (options := f"--genesis {url} --run-id {genesis.run_id.hex()}"))
+    nodes.start_node("node4")
+    nodes.start_node("node7", f"--ticket node7/member.ticket.json {options}")
+    nodes.start_node("invited", f"--invitation unused-invitation.txt {options}")
+    initial_state = ChainRules(genesis).create_initial_state()
+    open_counts = {name: count_inherited_tasks(initial_state, genesis, name) for name in ("node0", "node1", "node4")}
+    assert all(open_counts.values())
+
+    def has_settled():
+        state = read_latest_state("node0")
+        counts = {name: count_inherited_tasks(state, genesis, name) for name in open_counts}
+        return len(state.registry) == 4 and counts == {"node0": 0, "node1": open_counts["node1"], "node4": 0}
+
+    nodes.wait_until(has_settled)
+    accounts = parse_accounts(read_output("credits node0"))
+    proved_counts = {read_key_hash(name).hex(): open_counts[name] for name in ("node0", "node4")}
+    for key, (credit, is_banned) in parse_accounts(Path("credits.csv").read_text()).items():
+        assert accounts[key][1] == is_banned
+        assert accounts[key][0] >= credit + proved_counts[key] if key in proved_counts else accounts[key][0] == credit
+    read_output("verify --device numpy --workers 1 --last-epoch 4 node0")
+
+
+@pytest.mark.parametrize("run_name", ["protocol_1"], indirect=True)
+def test_registry_of_release_0_2_0_trains_on_with_its_credit_and_bans(read_output, nodes, run_name):
+    names = REGISTRIES[run_name]
+    for name in names:
+        assert "--first-start" in read_output(f"{MIGRATE} {name}" + " --genesis node0/genesis.json" * (name != "node0"))
+        read_output(f"keygen --reuse-key --first-start --data-directory {name}")
+        nodes.start_node(name)
+    genesis, released = read_genesis(get_directory("node0")), parse_accounts(Path("credits.csv").read_text())
+    active_keys = [read_key_hash(name).hex() for name in names]
+
+    def has_new_credit():
+        accounts = parse_accounts(read_output("credits node0"))
+        # The updates of protocol 1 whose receipts were outstanding are fewer than three eras of 8 epochs.
+        return all(accounts[key][0] > released[key][0] + 24 for key in active_keys)
+
+    nodes.wait_until(has_new_credit)
+    accounts = parse_accounts(read_output("credits node0"))
+    for key, (credit, is_banned) in released.items():
+        assert accounts[key][1] == is_banned and (key in active_keys or accounts[key][0] == credit)
+    read_output("verify --device numpy --workers 1 node5")
+    read_output(f"verify --device numpy --model export node0 --run-id {genesis.predecessor.run_id.hex()}")
