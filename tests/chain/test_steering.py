@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.checkpoints import create_task
+from loom_mesh.chain.reachability import PUNCHABLE
 from loom_mesh.chain.records import (
     AdoptWeights,
     Authority,
@@ -84,6 +85,26 @@ def test_upgrade_ends_the_run_at_85_percent(create_chain):
     assert (state.upgrade, state.is_finished) == (None, False)
     state = chain.append_block()
     assert (state.upgrade, state.is_finished, state.registry) == (upgrade, True, tuple(range(20)))
+
+
+def test_node_that_has_staged_another_protocol_is_not_ready(create_chain):
+    chain = create_chain(4)
+    chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=4 + (node_id == 3)) for node_id in range(4)))
+    assert not chain.append_block().upgrade
+    chain.append_block(chain.create_presence(3, protocol_version=4))
+    assert chain.append_block().upgrade
+
+
+def test_upgrade_waits_for_a_ready_public_node(create_chain):
+    chain = create_chain(8)
+    chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
+    chain.append_block(
+        *(chain.create_presence(index, protocol_version=4, reachability=PUNCHABLE) for index in range(7))
+    )
+    assert not chain.append_block().upgrade
+    chain.append_block(chain.create_presence(7, protocol_version=4))
+    assert chain.append_block().upgrade
 
 
 def test_stopped_node_that_the_smallest_registry_cannot_evict_does_not_delay_an_upgrade(create_chain):

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.absence import WITNESS_COUNT
 from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
@@ -164,7 +163,7 @@ class StateEditor:
                 self._registry.revoke_invitation(change.invitation_id, change.expiry_epoch)
             case Authority():
                 self._state = replace(self._state, authority=change)
-            case Upgrade() if change.protocol_version > PROTOCOL_VERSION:
+            case Upgrade():
                 self._state = replace(self._state, upgrade=change)
 
     def _apply_steering(self, steering: Steering) -> bool:

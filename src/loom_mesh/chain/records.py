@@ -7,7 +7,6 @@ from typing import Annotated, NamedTuple, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
-from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.config import TaskSeconds
 from loom_mesh.chain.reachability import PUBLIC, Reachability
@@ -61,7 +60,7 @@ class Profile(Record, frozen=True):
 
     reachability: Reachability = PUBLIC
     uplink_bytes_per_second: Index = 0  # 0 stands for the planned rate.
-    protocol_version: Index = PROTOCOL_VERSION  # The latest that the node is ready to run.
+    protocol_version: Index = 0  # Of the later release that the node has staged, if any.
     tokens_per_second: Index = 0  # 0 until the node has measured it, and in a run with a fixed task size.
     prepared_epoch: Index = 0  # The node has stored the weights of this epoch for an adoption.
     lacks_history: bool = False  # The node has not yet fetched its share of the old ledger.

@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import AdoptWeights, Authority, Block, ChangeTraining, Steering, Upgrade
 from loom_mesh.chain.state import ChainState, TrainingControls
 from loom_mesh.chain.thresholds import compute_quorum
@@ -51,16 +52,29 @@ def schedule_change(state: ChainState, steering: Steering) -> ChainState:
     return replace(state, steering_count=steering.number, pending_steering=(*pending, replace(steering, signatures=())))
 
 
+def list_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> list[int]:
+    """Another protocol than that of an upgrade would derive another successor, so a later one does not count."""
+
+    def is_ready(node_id: int) -> bool:
+        profile = state.accounts[node_id].profile
+        if isinstance(change, AdoptWeights):
+            return profile.prepared_epoch == change.source_epoch
+        return 0 < profile.protocol_version == change.protocol_version and node_id not in state.banned
+
+    return list(filter(is_ready, state.registry))
+
+
+def has_public_founder(state: ChainState, upgrade: Upgrade) -> bool:
+    """The ready nodes found the successor, which finalizes nothing without a public one."""
+    return any(is_public(state.accounts[node_id].profile.reachability) for node_id in list_ready_nodes(state, upgrade))
+
+
 def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tuple[int, int]:
     """Return how many registered nodes are ready for `change`, and how many must be."""
-    profiles = [state.accounts[node_id].profile for node_id in state.registry]
-    if isinstance(change, AdoptWeights):
-        ready_count = sum(item.prepared_epoch == change.source_epoch for item in profiles)
-    else:
-        ready_count = sum(item.protocol_version >= change.protocol_version for item in profiles)
-    if len(profiles) <= MIN_REGISTRY_SIZE and max(state.missed_heartbeats.values(), default=0) >= EVICTION_MISS_COUNT:
-        return ready_count, compute_quorum(len(profiles))  # A larger registry would evict the stopped node.
-    return ready_count, -(-READY_PERCENT * len(profiles) // 100)
+    ready_count, node_count = len(list_ready_nodes(state, change)), len(state.registry)
+    if node_count <= MIN_REGISTRY_SIZE and max(state.missed_heartbeats.values(), default=0) >= EVICTION_MISS_COUNT:
+        return ready_count, compute_quorum(node_count)  # A larger registry would evict the stopped node.
+    return ready_count, -(-READY_PERCENT * node_count // 100)
 
 
 def list_prepared_epochs(state: ChainState) -> list[int]:
@@ -73,6 +87,8 @@ def is_due(state: ChainState, steering: Steering) -> bool:
     """Return whether the block after `state` activates `steering`. Training changes only in unassigned epochs."""
     change = steering.change
     if isinstance(change, Upgrade | AdoptWeights) and operator.lt(*count_ready_nodes(state, change)):
+        return False
+    if isinstance(change, Upgrade) and not has_public_founder(state, change):
         return False
     is_training = isinstance(change, ChangeTraining | AdoptWeights)
     return steering.epoch <= (state.assignments[-1].epoch if is_training else state.epoch) + 1
