@@ -145,6 +145,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Each lost segment delays every join](lost-segments-delay-joins.md)
 - [The first upgraded node of a successor run ignored `--hours`](pause-awaits-updated-peer.md)
 - [After a restart, the status hid missing history](restart-hides-missing-history.md)
+- [Members chose the epochs that they held](chosen-replicas.md)
 - [Churn lost the epochs of a retired run](retired-run-custody.md)
 - [A retired run with large parts was not copied](retired-run-large-parts.md)
 - [A long retired run of 0.1.0 was not copied](retired-run-long-ledger.md)

@@ -108,7 +108,9 @@ def test_client_reports_why_it_waits(create_stored_chain, start_api, monkeypatch
 
 def test_wait_for_an_unobtainable_epoch_ends_and_a_later_request_waits_again():
     outbox = Mock()
-    history = sync_history.History(outbox, b"key", Mock(store=MemoryStore()), Mock(), Mock(), MagicMock(), False)
+    history = sync_history.History(
+        outbox, Mock(transport_key=b"key"), Mock(store=MemoryStore()), Mock(), Mock(), MagicMock(), False
+    )
     extend_wait = functools.partial(history.extend_client_wait, epoch_seconds=1)
     requests = [(0, 5, True), (40, 5, True), (70, 5, False), (70, 6, True), (200, 5, True)]
     for outbox.time.return_value, epoch, expected in requests:
@@ -126,7 +128,9 @@ def test_wait_for_an_unobtainable_epoch_ends_and_a_later_request_waits_again():
 )
 def test_only_progress_towards_an_epoch_extends_its_wait(queue_name, epoch, has_timed_out, expected):
     outbox = Mock()
-    history = sync_history.History(outbox, b"key", Mock(store=MemoryStore()), Mock(), Mock(), MagicMock(), False)
+    history = sync_history.History(
+        outbox, Mock(transport_key=b"key"), Mock(store=MemoryStore()), Mock(), Mock(), MagicMock(), False
+    )
     for outbox.time.return_value in (0, 40):
         assert history.extend_client_wait(5, epoch_seconds=1)
     if has_timed_out:

@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
+from loom_mesh.chain.records import ExpiredAccount, hash_public_key
+from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
-from loom_mesh.sync.history.replicas import is_replica
+from loom_mesh.sync.history.replicas import Holder, find_seed, is_replica
 
 
 def test_classes_that_only_hostile_nodes_declare_do_not_shrink_the_exchange(create_chain):
@@ -123,7 +125,7 @@ def test_attendances_and_departures_of_a_hostile_tenth_leave_half_of_a_body(crea
     assert body_bytes <= chain.genesis.plan.body_bytes / 2
 
 
-def test_newcomers_cannot_choose_to_be_the_replicas_of_a_segment(create_chain, request):
+def test_newcomers_cannot_choose_to_be_the_replicas_of_a_segment(create_chain):
     chain = create_chain(node_count=640)  # A tenth of the nodes are replicas.
     names = [name for name in range(1000, 1200) if is_replica(chain.state, chain.create_key(name).transport_key, 0)]
     for name in names[:10]:
@@ -131,5 +133,27 @@ def test_newcomers_cannot_choose_to_be_the_replicas_of_a_segment(create_chain, r
         chain.keys.append(chain.create_key(name))
     keys = [account.identity.transport_key for account in chain.state.accounts[640:]]
     assert len(keys) == 10
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key alone decides"))
-    assert sum(is_replica(chain.state, key, 0) for key in keys) <= 5
+    assert sum(is_replica(chain.state, find_seed(chain.state, key), 0) for key in keys) <= 5
+
+
+def test_newcomer_knows_its_seed_before_its_join(chain):
+    join = chain.create_join(1000)
+    holder = Holder(chain.genesis.run_id, join.identity.public_key, join.identity.transport_key, join.admission)
+    expected_seed = holder.find_seed(chain.state)
+    chain.append_block(join)
+    assert expected_seed == chain.state.accounts[-1].admission_id == find_seed(chain.state, holder.transport_key)
+    assert len({account.admission_id for account in chain.state.accounts}) == len(chain.state.accounts)
+
+
+@pytest.mark.parametrize("admission_id", [b"12345678", b""])
+def test_expired_account_cannot_choose_its_seed_with_an_unverified_admission(chain, admission_id):
+    join, key = chain.create_join(1000), chain.create_key(1000)
+    expired = ExpiredAccount(hash_public_key(key.public_key), 1, False, admission_id)
+    state = replace(chain.state, expired_accounts={expired.key_hash[0]: (expired,)})
+    seeds = set()
+    for admission in (join.admission, bytes(48), b""):
+        editor = RegistryEditor(chain.genesis, chain.rules.scheme, state)
+        assert editor.apply_join(chain.sign_operation(replace(join, admission=admission), key))
+        seeds.add(editor.build_state(state, 0).accounts[-1].admission_id)
+    (seed,) = seeds
+    assert seed == admission_id or not admission_id

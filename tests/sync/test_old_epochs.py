@@ -32,6 +32,12 @@ def script_replicas(monkeypatch, simulation, replica_count, node_count):
         index = [host.settings.key.transport_key for host in simulation.hosts].index(transport_key)
         return 0 if (index + epoch // 16) % node_count < replica_count else math.inf
 
+    script_ranks(monkeypatch, compute_rank)
+
+
+def script_ranks(monkeypatch, compute_rank):
+    """`compute_rank` receives a node's transport key as its seed."""
+    monkeypatch.setattr(replicas, "find_seed", lambda state, transport_key, default=b"": transport_key)
     monkeypatch.setattr(replicas, "compute_rank", compute_rank)
 
 

@@ -29,6 +29,7 @@ from tests.sync.test_old_epochs import (
     OLD_EPOCHS,
     count_min_entry_holders,
     create_successor,
+    script_ranks,
     start_successor,
     store_initial_weights,
 )
@@ -148,7 +149,7 @@ def test_extra_holders_keep_and_fetch_deltas_that_other_nodes_prune(monkeypatch)
     simulation = start_mesh(0, node_count=8)
     extra_holder, pruner, *others = simulation.hosts
     ranks = {host.settings.key.transport_key: 0.9 * (host is pruner) for host in (pruner, *others)}
-    monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: ranks.get(transport_key, 0.4))
+    script_ranks(monkeypatch, lambda transport_key, epoch: ranks.get(transport_key, 0.4))
     assert simulation.run_to_epoch(OLD_EPOCHS[-1])
     assert simulation.run_until(lambda: not has_delta(simulation, pruner, 3))
     joiner = simulation.admit_host()

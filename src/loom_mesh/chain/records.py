@@ -19,6 +19,7 @@ RECOVERY_NONCE_BYTES = 8
 # Both are truncated digests of values that honest nodes fix, so only second preimages matter.
 COMMITMENT_BYTES = 8
 PROOF_NODE_BYTES = 16
+ADMISSION_ID_BYTES = 8
 KEY_HASH_BYTES = 16
 INVITATION_ID_BYTES = 8
 RUN_PREFIX_BYTES = 8
@@ -124,6 +125,7 @@ class ExpiredAccount(Record, frozen=True):
     key_hash: KeyHash
     credit: Index
     is_banned: bool
+    admission_id: Annotated[bytes, Meta(max_length=ADMISSION_ID_BYTES)] = b""  # Empty before genesis version 5.
 
 
 class InvitationProof(Record, frozen=True):

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT, AbsenceEditor
 from loom_mesh.chain.admission import verify_admission
+from loom_mesh.chain.admission_ids import derive_admission_id
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE as MIN_REGISTRY_SIZE
 from loom_mesh.chain.departures import select_departures, select_public_nodes
@@ -98,8 +99,9 @@ class RegistryEditor:
             self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
         node_id = self._allocate_node_id()
         possession_proof = join.signature + hash_join(self._genesis.run_id, join)
+        admission_id = derive_admission_id(self._genesis.run_id, key_hash, expired, join.admission)
         self._accounts[node_id : node_id + 1] = [
-            Account(identity, state.epoch, join.profile, join.nonce, possession_proof)
+            Account(identity, state.epoch, join.profile, join.nonce, possession_proof, admission_id)
         ]
         self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
         self._registry.add(node_id)
@@ -163,8 +165,8 @@ class RegistryEditor:
             self.ban_nodes([node_id], "removal")
         else:
             bucket = self._expired_accounts.get(key_hash[0], ())
-            credit = sum(account.credit for account in bucket if account.key_hash == key_hash)
-            self._replace_expired_account(key_hash, ExpiredAccount(key_hash, credit, True))
+            expired = next((item for item in bucket if item.key_hash == key_hash), ExpiredAccount(key_hash, 0, True))
+            self._replace_expired_account(key_hash, replace(expired, is_banned=True))
 
     def revoke_invitation(self, invitation_id: bytes, expiry_epoch: int) -> None:
         self._used_invitations[invitation_id] = max(expiry_epoch, self._used_invitations.get(invitation_id, 0))
@@ -234,9 +236,11 @@ class RegistryEditor:
         if self._state.epoch - removal_epoch < 2 * self._genesis.config.mesh.era_epochs + EXPIRY_MARGIN_EPOCHS:
             return len(self._accounts)
         del self._removal_epochs[node_id]
-        key_hash = hash_public_key(self._accounts[node_id].identity.public_key)
+        account = self._accounts[node_id]
+        key_hash = hash_public_key(account.identity.public_key)
         is_banned = self.banned.pop(node_id, None) is not None
-        self._replace_expired_account(key_hash, ExpiredAccount(key_hash, self._credits[node_id], is_banned))
+        expired = ExpiredAccount(key_hash, self._credits[node_id], is_banned, account.admission_id)
+        self._replace_expired_account(key_hash, expired)
         return node_id
 
     def _replace_expired_account(self, key_hash: bytes, *replacement: ExpiredAccount) -> None:

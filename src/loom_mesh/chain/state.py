@@ -46,6 +46,7 @@ class Account(Record, frozen=True):
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
     possession_proof: bytes = b""  # The Join's signature and digest, for light clients. Empty for a genesis member.
+    admission_id: bytes = b""  # See `chain.admission_ids`.
 
 
 AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.

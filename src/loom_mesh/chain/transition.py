@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.admission_ids import derive_admission_id
 from loom_mesh.chain.assignment import (
     advance_candidates,
     append_assignment,
@@ -90,7 +91,11 @@ class ChainRules:
     def create_initial_state(self) -> ChainState:
         genesis, inherited_state = self.genesis, self.genesis.inherited_state
         inherited = {item.key_hash: item for item in genesis.predecessor.accounts} if genesis.predecessor else {}
-        founders = [inherited.pop(hash_public_key(member.identity.public_key), None) for member in genesis.members]
+        key_hashes = [hash_public_key(member.identity.public_key) for member in genesis.members]
+        founders = [inherited.pop(key_hash, None) for key_hash in key_hashes]
+        admission_ids = [
+            derive_admission_id(genesis.run_id, *item, b"") for item in zip(key_hashes, founders, strict=True)
+        ]
         buckets: dict[int, list[ExpiredAccount]] = {}
         for key_hash, account in inherited.items():
             buckets.setdefault(key_hash[0], []).append(account)
@@ -99,7 +104,10 @@ class ChainRules:
             block_hash=genesis.run_id,
             history_peaks=(genesis.run_id,),
             beacon=hash_values("initial beacon", genesis.seed),
-            accounts=tuple(Account(member.identity, -1, member.create_profile()) for member in genesis.members),
+            accounts=tuple(
+                Account(member.identity, -1, member.create_profile(), admission_id=admission_id)
+                for member, admission_id in zip(genesis.members, admission_ids, strict=True)
+            ),
             removal_epochs={},
             expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
             used_invitations=dict(inherited_state.used_invitations),

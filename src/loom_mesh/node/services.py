@@ -62,6 +62,7 @@ class Services:
             archive,
             learner,
             trusted_checkpoint=self._get_trusted_checkpoint(),
+            admission=settings.ticket.admission if settings.ticket else b"",
             has_weights=has_weights,
             keeps_history=settings.keeps_history,
             checkpoint_bytes=count_checkpoint_bytes(learner, self.tip.checkpoint),

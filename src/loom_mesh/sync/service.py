@@ -29,6 +29,7 @@ from loom_mesh.sync.history.handover import Handover
 from loom_mesh.sync.history.inventory import EpochSet, Inventory
 from loom_mesh.sync.history.live_replica import LiveReplica
 from loom_mesh.sync.history.repair import History
+from loom_mesh.sync.history.replicas import Holder
 from loom_mesh.sync.history.retired_run import CurrentRun, RetiredEpochs, RetiredRun
 from loom_mesh.sync.history.server import HistoryServer
 from loom_mesh.sync.peers import insert_bounded
@@ -53,6 +54,7 @@ class SyncService:
         learner: Learner,
         *,
         trusted_checkpoint: tuple[int, bytes],
+        admission: bytes,
         has_weights: bool,
         keeps_history: bool,
         checkpoint_bytes: int,
@@ -76,17 +78,26 @@ class SyncService:
         snapshots = self._channels[Stream.SNAPSHOT]
         self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
         replica = LiveReplica(archive)
-        key, budget, inventory = local.key.transport_key, transport.budget, Inventory(outbox, replica)
-        self.history = History(outbox, key, replica, self.ledger, inventory, self._channels, keeps_history)
+        holder = Holder(local.run_id, local.key.public_key, local.key.transport_key, admission)
+        budget, inventory = transport.budget, Inventory(outbox, replica)
+        self.history = History(outbox, holder, replica, self.ledger, inventory, self._channels, keeps_history)
         self._history_server = HistoryServer(outbox, transport, replica, local, sends_pieces=False)
-        self._custody = None if keeps_history else Custody(outbox, local, archive, inventory)
+        self._custody = None if keeps_history else Custody(outbox, local, holder, archive, inventory)
         self._custody_server = CustodyServer(outbox, budget, self.ledger, inventory, self.history)
-        self._handover = Handover(outbox, budget, local, replica, self.ledger, inventory, self._list_successors)
+        self._handover = Handover(outbox, budget, local, holder, replica, self.ledger, inventory, self._list_successors)
         self._snapshot_repair = SnapshotRepair(outbox, archive, learner)
         self.backpressure = Backpressure(outbox, archive.layout)
         self.server = SyncServer(outbox, transport, archive, local.state)
         self._current_run = CurrentRun(
-            outbox, transport, local, archive, self.ledger, self._list_successors, retired_archives, keeps_history
+            outbox,
+            transport,
+            local,
+            holder,
+            archive,
+            self.ledger,
+            self._list_successors,
+            retired_archives,
+            keeps_history,
         )
         predecessor = archive.rules.genesis.predecessor
         self._retired_run = (

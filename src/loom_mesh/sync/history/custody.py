@@ -22,8 +22,8 @@ from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError, Store
+from loom_mesh.sync.history import replicas
 from loom_mesh.sync.history.inventory import EpochSet, Inventory, build_epoch_mask, iterate_epoch_ranges
-from loom_mesh.sync.history.replicas import is_delta_holder, is_replica
 from loom_mesh.sync.streams import Stream
 
 EMPTY_DIGEST = hash_bytes(b"")
@@ -55,9 +55,11 @@ def compute_custody_proof(store: Store, replica: bytes, key: ChunkKey) -> bytes 
 
 
 class Custody:
-    def __init__(self, outbox: Outbox, local: LocalState, archive: Archive, inventory: Inventory) -> None:
+    def __init__(
+        self, outbox: Outbox, local: LocalState, holder: replicas.Holder, archive: Archive, inventory: Inventory
+    ) -> None:
         self._inventory = inventory
-        self._outbox, self._archive, self._transport_key = outbox, archive, local.key.transport_key
+        self._outbox, self._archive, self._holder = outbox, archive, holder
         self._random = random.Random(local.key.transport_secret + local.state.block_hash)
         self._start = -archive.layout.segment_epochs  # Of the segment that is being checked.
         self._digests: list[bytes] = []  # Its stored slices.
@@ -104,7 +106,7 @@ class Custody:
         self._reporters = set() if queried & self._epochs else self._reporters - {leaver}
 
     def _is_holder(self, state: ChainState, start: int) -> bool:
-        return is_delta_holder(self._archive.layout, state, self._transport_key, start)
+        return replicas.is_delta_holder(self._archive.layout, state, self._holder.find_seed(state), start)
 
     def _select_next_segment(self, state: ChainState, sources: list[bytes]) -> None:
         layout, self._digests, self._unsent = self._archive.layout, [], []
@@ -129,8 +131,10 @@ class Custody:
         mask = sum(map(build_epoch_mask, ranges))
         # Epochs of other segments may have the same empty slice.
         digests = [item for epoch in itertools.chain(*ranges) for item in stored[epoch] if item != EMPTY_DIGEST]
-        replicas = [source for source in sources if digests and is_replica(state, source, start)]
-        for replica in self._random.sample(replicas, min(MAX_CHALLENGE_COUNT, len(replicas))):
+        peers = [
+            key for key in sources if digests and replicas.is_replica(state, replicas.find_seed(state, key), start)
+        ]
+        for replica in self._random.sample(peers, min(MAX_CHALLENGE_COUNT, len(peers))):
             key = ChunkKey(Stream.CUSTODY, self._random.getrandbits(31), self._random.choice(digests))
             if proof := compute_custody_proof(archive.store, replica, key):
                 challenges.append(_Challenge(replica, key, proof))

@@ -84,6 +84,7 @@ class Handover:
         outbox: Outbox,
         budget: TrafficBudget,
         local: LocalState,
+        holder: replicas.Holder,
         replica: LedgerReplica,
         ledger: LedgerView,
         inventory: Inventory,
@@ -91,7 +92,7 @@ class Handover:
     ) -> None:
         """`list_peers` returns the nodes that can take over, and to which this one can connect."""
         self._outbox, self._budget, self._replica, self._ledger = outbox, budget, replica, ledger
-        self.local = local  # The owner keeps it current.
+        self.local, self._holder = local, holder  # The owner keeps `local` current.
         self._inventory, self._list_peers, self._timers = inventory, list_peers, Timers(outbox)
         self._successors: defaultdict[bytes, _Successor] = defaultdict(_Successor)
         self._earlier_leavers: dict[bytes, None] = {}  # They may have returned since.
@@ -228,9 +229,9 @@ class Handover:
 
     def _select_epochs(self, epochs: EpochSet) -> None:
         """A segment that this node has pruned needs no handover: its replicas have shown custody."""
-        state, key, held = self._ledger.state, self.local.key.transport_key, self._inventory.held & epochs
+        state, held = self._ledger.state, self._inventory.held & epochs
         for start, segment in self._list_segments(held):
-            if segment.deltas or replicas.is_replica(state, key, start):
+            if segment.deltas or replicas.is_replica(state, self._holder.find_seed(state), start):
                 self._pending |= segment
         self._pending |= held & EpochSet(entries=1)
         for successor in self._successors.values():
@@ -314,9 +315,12 @@ class Handover:
         return not (is_absent or peer in self._earlier_leavers or self._is_stalled())
 
     def _get_rank(self, start: int, peer: bytes) -> float:
-        if (peer, start) not in self._ranks:
-            self._ranks[peer, start] = replicas.compute_rank(peer, start)
-        return self._ranks[peer, start]
+        if (seed := self._find_seed(peer), start) not in self._ranks:
+            self._ranks[seed, start] = replicas.compute_rank(seed, start)
+        return self._ranks[seed, start]
+
+    def _find_seed(self, peer: bytes) -> bytes:
+        return replicas.find_seed(self._ledger.state, peer)
 
     def _send_queries(self, candidates: list[bytes], holder_count: int) -> None:
         now, timing = self._outbox.time(), self.local.timing
@@ -328,7 +332,7 @@ class Handover:
                 if possible_count >= holder_count or responsive_count >= SUCCESSORS_PER_HOLDER * holder_count:
                     break
                 has_enough_replicas = responsive_count + EXTRA_QUERY_COUNT >= holder_count and not is_overdue
-                if has_enough_replicas and not replicas.is_replica(self._ledger.state, peer, start):
+                if has_enough_replicas and not replicas.is_replica(self._ledger.state, self._find_seed(peer), start):
                     break
                 successor = self._successors[peer]
                 if (lacking := segment - successor.held) and now >= successor.next_query_time:

@@ -28,7 +28,7 @@ from loom_mesh.sync.history.ledger_replica import (
     MissingState,
     VerifiedBatch,
 )
-from loom_mesh.sync.history.replicas import sort_holders
+from loom_mesh.sync.history.replicas import Holder, sort_holders
 from loom_mesh.sync.history.scan import Content, Holding, MissingBlobs, MissingData
 from loom_mesh.sync.history.server import HANDOVER_RATE_FACTOR
 from loom_mesh.sync.peers import insert_bounded
@@ -64,14 +64,14 @@ class History:
     def __init__(
         self,
         outbox: Outbox,
-        transport_key: bytes,
+        holder: Holder,
         replica: LedgerReplica,
         ledger: LedgerView,
         inventory: Inventory,
         channels: Mapping[Stream, Channel],
         keeps_history: bool,
     ) -> None:
-        self._outbox, self._transport_key, self._replica, self._ledger = outbox, transport_key, replica, ledger
+        self._outbox, self._holder, self._replica, self._ledger = outbox, holder, replica, ledger
         self._layout, self._inventory, self._keeps_history = replica.layout, inventory, keeps_history
         self._channels = {stream: channels[stream] for stream in (Stream.OLD_LEDGER, Stream.HISTORY)}
         self._entries = EncodedEntryDownload(channels[Stream.OLD_LEDGER], self._store_entries)
@@ -98,7 +98,7 @@ class History:
         self._offered = EpochSet()  # By leavers, since `_handover` was filled.
         self._leavers: dict[bytes, int] = {}  # With the remaining ticks.
         self._is_handover_turn = self._has_scan_failed = False
-        self._source_offset, self._random = 0, random.Random(transport_key)
+        self._source_offset, self._random = 0, random.Random(holder.transport_key)
         self.responsive_peers: list[bytes] = []  # Without blocks, the registry does not show who is running.
         self.is_complete = not ledger.state.epoch  # A scan has found all that this node must hold.
         self._queue: deque[Holding] | None = None  # Its first holding is being checked or repaired.
@@ -197,20 +197,20 @@ class History:
 
     def _start_scan(self) -> None:
         self.cancel_repair()
-        state, key, first_epoch = self._ledger.state, self._transport_key, self._ledger.first_epoch
+        state, first_epoch = self._ledger.state, self._ledger.first_epoch
         self.is_complete &= first_epoch in (0, self._scan_first_epoch)
         self._scan_state, self._scan_first_epoch = state, first_epoch
         self._scan_tick_count = self._share_timeout_count = 0
         self._scan_end_tick, self._has_scan_failed = None, False
-        self._share = deque(history_scan.list_ledger_share(self._replica, state, key, first_epoch))
+        self._share = deque(
+            history_scan.list_ledger_share(self._replica, state, self._holder.find_seed(state), first_epoch)
+        )
         self._scanned, self._scan = deque(), self._iterate_holdings()
 
     def _iterate_holdings(self) -> Iterator[Holding]:
         """The generator reads the ledger only once the share is complete."""
         state, first_epoch = self._ledger.state, self._ledger.first_epoch
-        yield from history_scan.iterate_holdings(
-            self._replica, state, self._transport_key, first_epoch, self._keeps_history
-        )
+        yield from history_scan.iterate_holdings(self._replica, state, self._holder, first_epoch, self._keeps_history)
 
     def _select_queue(self) -> deque[Holding]:
         if self._requests:
@@ -233,7 +233,7 @@ class History:
             return self._scanned
         if self._scan_end_tick is None:
             self._scan_end_tick, ledger = self._scan_tick_count, self._ledger
-            arguments = self._layout, ledger.state, self._transport_key
+            arguments = self._layout, ledger.state, self._holder.find_seed(ledger.state)
             self._extra = self._extra or deque(
                 history_scan.list_extra_entries(*arguments, ledger.first_epoch)
                 + history_scan.list_extra_deltas(*arguments)

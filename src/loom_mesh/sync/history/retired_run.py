@@ -29,6 +29,7 @@ from loom_mesh.sync.history.inventory import EpochSet, Inventory
 from loom_mesh.sync.history.linked_replica import LinkedReplica
 from loom_mesh.sync.history.pieces import PieceChannel, PieceKey, count_piece_bytes
 from loom_mesh.sync.history.repair import History
+from loom_mesh.sync.history.replicas import Holder
 from loom_mesh.sync.history.retired_replica import RetiredReplica
 from loom_mesh.sync.history.run_summary import (
     SUMMARY_KEY,
@@ -55,6 +56,7 @@ class CurrentRun:
     outbox: Outbox
     transport: Transport
     local: LocalState
+    holder: Holder
     archive: Archive
     ledger: Ledger
     list_successors: Callable[[], list[bytes]]
@@ -124,12 +126,14 @@ class RetiredEpochs:
         ledger: _RetiredLedger,
         channels: Mapping[Stream, Channel],
     ) -> None:
-        key, budget, inventory = current.local.key.transport_key, current.transport.budget, Inventory(outbox, replica)
+        holder, budget, inventory = current.holder, current.transport.budget, Inventory(outbox, replica)
         self.replica, self.ledger = replica, ledger
-        self.history = History(outbox, key, replica, ledger, inventory, channels, current.keeps_history)
+        self.history = History(outbox, holder, replica, ledger, inventory, channels, current.keeps_history)
         self.server = HistoryServer(outbox, current.transport, replica, current.local, sends_pieces=True)
         self.custody_server = CustodyServer(outbox, budget, ledger, inventory, self.history)
-        self.handover = Handover(outbox, budget, current.local, replica, ledger, inventory, current.list_successors)
+        self.handover = Handover(
+            outbox, budget, current.local, holder, replica, ledger, inventory, current.list_successors
+        )
 
 
 class RetiredRun:

@@ -17,7 +17,7 @@ from loom_mesh.sync.history.ledger_replica import (
     MissingState,
     VerifiedBatch,
 )
-from loom_mesh.sync.history.replicas import compute_rank, is_delta_holder, is_entry_holder, is_replica
+from loom_mesh.sync.history.replicas import Holder, compute_rank, is_delta_holder, is_entry_holder, is_replica
 from loom_mesh.sync.streams import Stream
 
 MAX_STRIPE_EPOCHS = 32
@@ -53,29 +53,27 @@ INITIAL_WEIGHTS = Holding(range(1), Content.INITIAL_WEIGHTS)
 INTACT_WEIGHTS = Holding(range(1), Content.INTACT_WEIGHTS)
 
 
-def list_ledger_share(
-    replica: LedgerReplica, state: ChainState, transport_key: bytes, first_epoch: int
-) -> list[Holding]:
+def list_ledger_share(replica: LedgerReplica, state: ChainState, seed: bytes, first_epoch: int) -> list[Holding]:
     """Return what cannot be recomputed of a node's segments, up to the `first_epoch` to which its ledger skipped."""
     segments = replica.layout.list_segments(first_epoch)
-    segments = [epochs for epochs in segments if is_replica(state, transport_key, epochs.start - 1)]
-    holds_weights = replica.initial_root is not None and is_replica(state, transport_key, 0)
+    segments = [epochs for epochs in segments if is_replica(state, seed, epochs.start - 1)]
+    holds_weights = replica.initial_root is not None and is_replica(state, seed, 0)
     # Consecutive segments yield most proofs and each other's states.
     holdings = [Holding(epochs, content) for content in (Content.ENTRIES, Content.PROOFS) for epochs in segments]
     return holdings + [INITIAL_WEIGHTS] * (holds_weights and 0 not in replica.store.list_snapshots())
 
 
 def iterate_holdings(
-    replica: LedgerReplica, state: ChainState, transport_key: bytes, first_epoch: int, keeps_history: bool
+    replica: LedgerReplica, state: ChainState, holder: Holder, first_epoch: int, keeps_history: bool
 ) -> Iterator[Holding]:
     """Yield the deltas of a node's segments, and then everything that it must hold, for a check of every byte."""
-    layout, is_successor = replica.layout, replica.initial_root is not None
-    if is_successor and (keeps_history or is_replica(state, transport_key, 0) or 0 in replica.store.list_snapshots()):
+    layout, is_successor, seed = replica.layout, replica.initial_root is not None, holder.find_seed(state)
+    if is_successor and (keeps_history or is_replica(state, seed, 0) or 0 in replica.store.list_snapshots()):
         yield INTACT_WEIGHTS
     assigned: list[range] = []
     others: list[range] = []
     for epochs in layout.list_segments(state.epoch):
-        is_assigned = keeps_history or is_replica(state, transport_key, epochs.start - 1)
+        is_assigned = keeps_history or is_replica(state, seed, epochs.start - 1)
         (assigned if is_assigned else others).extend(split_stripes(layout, epochs))
     retention_start = layout.find_retention_start(state.epoch)
     presence_epochs = sorted(state.accounts[node_id].presence_epoch for node_id in state.registry)
@@ -83,12 +81,12 @@ def iterate_holdings(
     def estimate_copy_count(epochs: range) -> float:
         """Count the remaining voters, and the replicas that fetch these deltas sooner than this node."""
         voter_count = bisect.bisect_left(presence_epochs, epochs.start) * (epochs.start > retention_start)
-        return voter_count + compute_rank(transport_key, epochs.start) * min(REPLICA_COUNT, len(state.registry))
+        return voter_count + compute_rank(seed, epochs.start) * min(REPLICA_COUNT, len(state.registry))
 
     for epochs in sorted(assigned, key=estimate_copy_count):
         yield Holding(epochs, Content.DELTAS)
     yield from (Holding(epochs, Content.INTACT_DELTAS) for epochs in assigned)
-    node_id = state.find_node_id(transport_key)
+    node_id = state.find_node_id(holder.transport_key)
     presence_epoch = state.epoch if node_id is None else state.accounts[node_id].presence_epoch
     retention_start = max(presence_epoch, retention_start)
     for epochs in reversed(others):
@@ -96,28 +94,24 @@ def iterate_holdings(
             yield Holding(epochs, Content.INTACT_DELTAS if epochs.start > retention_start else Content.ENTRIES)
 
 
-def list_extra_entries(
-    layout: StorageLayout, state: ChainState, transport_key: bytes, first_epoch: int
-) -> list[Holding]:
+def list_extra_entries(layout: StorageLayout, state: ChainState, seed: bytes, first_epoch: int) -> list[Holding]:
     """Return the entries up to `first_epoch` that a node holds beyond its share."""
     return [
         Holding(epochs, Content.PROOFS)
         for epochs in layout.list_segments(first_epoch)
-        if is_entry_holder(layout, transport_key, epochs.start - 1)
-        and not is_replica(state, transport_key, epochs.start - 1)
+        if is_entry_holder(layout, seed, epochs.start - 1) and not is_replica(state, seed, epochs.start - 1)
     ]
 
 
-def list_extra_deltas(layout: StorageLayout, state: ChainState, transport_key: bytes) -> list[Holding]:
+def list_extra_deltas(layout: StorageLayout, state: ChainState, seed: bytes) -> list[Holding]:
     """Return the deltas that a node holds without being their replica, in an order that differs between nodes."""
     stripes = [
         stripe
         for epochs in layout.list_segments(state.epoch)
-        if is_delta_holder(layout, state, transport_key, epochs.start - 1)
-        and not is_replica(state, transport_key, epochs.start - 1)
+        if is_delta_holder(layout, state, seed, epochs.start - 1) and not is_replica(state, seed, epochs.start - 1)
         for stripe in split_stripes(layout, epochs)
     ]
-    stripes.sort(key=lambda stripe: compute_rank(transport_key, stripe.start))
+    stripes.sort(key=lambda stripe: compute_rank(seed, stripe.start))
     return [Holding(stripe, Content.DELTAS) for stripe in stripes]
 
 
