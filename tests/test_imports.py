@@ -55,3 +55,25 @@ def test_modules_have_no_import_cycle(imports):
 @pytest.mark.parametrize("package", ["chain", "consensus", "exchange", "membership", "overlay", "sync"])
 def test_protocol_package_imports_no_io_module(imports, package):
     assert [module for module, names in imports.items() if get_package(module) == package and names & IO_MODULES] == []
+
+
+def test_frozen_code_imports_no_live_rule(imports):
+    allowed = re.compile(
+        r"loom_mesh\.(crypto|errors|exact|filesystem|storage\.(interface|memory)|stored_runs)(\.|$)|(?!loom_mesh\b)"
+    )
+    frozen = {module: names for module, names in imports.items() if module.startswith("loom_mesh.stored_runs.genesis_")}
+    assert frozen
+    assert [(module, name) for module, names in frozen.items() for name in names if not allowed.match(name)] == []
+
+
+def test_shared_modules_of_the_readers_import_no_live_rule(imports):
+    """They may also open data and weights, and name the settings of an export."""
+    rules = re.compile(
+        r"loom_mesh\.(chain|storage\.(archive|layout)|learning\.(?!data\b|exported_weights\b|model_config\b)"
+        r"|learning\.data\.(mixture|position|sampling|synthetic))"
+    )
+    shared = {
+        module: names for module, names in imports.items() if re.fullmatch(r"loom_mesh\.stored_runs\.\w+", module)
+    }
+    assert shared
+    assert [(module, name) for module, names in shared.items() for name in names if rules.match(name)] == []

@@ -1,0 +1,124 @@
+"""Releases 0.2.0 and 0.3.0 wrote these runs of `released_runs`, with their exports, credits and verification output."""
+
+import json
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from loom_mesh.api.client import MeshClient
+from loom_mesh.api.history import RetiredRunView
+from loom_mesh.api.http_client import fetch_json
+from loom_mesh.api.views import CreditsView
+from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.errors import ChainError
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.stored_runs.genesis_4.chain.records import LedgerEntry
+
+RUNS_PATH = Path(__file__).parent / "released_runs"
+ALL_RUNS = pytest.mark.parametrize(
+    "options", ["protocol_1", "upgraded", "protocol_2", "successor", "data_sources"], indirect=True
+)
+ONE_RUN = pytest.mark.parametrize("options", ["successor"], indirect=True)
+
+
+@pytest.fixture
+def options(request, run_loom):
+    """Copy the run to the working directory, and return the options that its replay needs."""
+    shutil.copytree(RUNS_PATH / request.param, ".", dirs_exist_ok=True)
+    return "--device numpy" + " --training-data shards --training-data text" * Path("shards").exists()
+
+
+def read_output(run_loom, command):
+    assert (result := run_loom(command)).exit_status == 0, result.stderr
+    return result.stdout
+
+
+def assert_same_export(expected_directory="export"):
+    assert Path("model/model.safetensors").read_bytes() == Path(expected_directory, "model.safetensors").read_bytes()
+    certificates = (json.loads(Path(name, "certificate.json").read_bytes()) for name in ("model", expected_directory))
+    assert next(certificates) == next(certificates)
+
+
+@ALL_RUNS
+def test_verify_prints_the_result_of_the_release(options, run_loom):
+    lines = read_output(run_loom, f"verify node0 --workers 1 {options}").splitlines()
+    assert lines[:4] == Path("verify.txt").read_text().splitlines()[:4]
+
+
+@ALL_RUNS
+def test_credit_and_bans_are_those_of_the_release(options, run_loom):
+    assert read_output(run_loom, "credits node0").splitlines() == Path("credits.csv").read_text().splitlines()
+
+
+@ALL_RUNS
+def test_export_equals_that_of_the_release_and_both_verify(options, run_loom):
+    read_output(run_loom, f"export node0 --output-directory model {options}")
+    assert_same_export()
+    for name in ("model", "export"):
+        read_output(run_loom, f"verify node0 --model {name} {options}")
+
+
+@ALL_RUNS
+def test_latest_update_replays(options, run_loom):
+    assert "replays bit-exactly" in read_output(run_loom, f"replay node0 --workers 1 {options}")
+
+
+@ONE_RUN
+def test_predecessor_opens_in_the_directory_of_its_successor(options, run_loom):
+    source = f"node0 --run-id {json.loads(Path('predecessor-export/certificate.json').read_bytes())['run_id']}"
+    assert (
+        read_output(run_loom, f"credits {source}").splitlines()
+        == Path("predecessor-credits.csv").read_text().splitlines()
+    )
+    read_output(run_loom, f"export {source} --output-directory model {options}")
+    assert_same_export("predecessor-export")
+    read_output(run_loom, f"verify {source} --workers 2 {options}")
+
+
+@pytest.mark.parametrize("options", ["protocol_1", "successor"], indirect=True)
+@pytest.mark.parametrize("field", ["block", "body", "certificate", "manifest"])
+def test_altered_entry_fails_each_verification(options, run_loom, field):
+    replace, directory = msgspec.structs.replace, DataDirectory(Path("node0"))
+    with directory.open_store() as store:
+        entries = [msgspec.msgpack.decode(store.read_record(f"entry/{i}"), type=LedgerEntry) for i in range(1, 21)]
+        entry, other = entries[5], entries[4]
+        changes = {
+            "block": replace(entry.block, weights_root=other.block.weights_root),
+            "body": entry.body + next(item.body for item in entries if item.body),
+            "certificate": replace(entry.certificate, aggregate=other.certificate.aggregate),
+            "manifest": other.manifest,
+        }
+        store.write_batch({"entry/6": msgspec.msgpack.encode(replace(entry, **{field: changes[field]}))})
+    result = run_loom(f"verify node0 --workers 1 {options}")
+    assert result.exit_status == 1 and "epoch 6:" in result.stderr
+    with open_stored_run(directory) as reader, pytest.raises(ChainError, match="epoch 6:"):
+        verifier = reader.create_verifier()
+        for epoch in range(1, 7):
+            verifier.append_entry(reader.read_entry(epoch).encoded_entry)
+
+
+@ONE_RUN
+def test_node_of_this_release_serves_the_run(options, run_loom, create_stored_chain, start_api):
+    with open_stored_run(DataDirectory(Path("node0"))) as reader:
+        chain, run_id, state = create_stored_chain(), reader.header.run_id.hex(), reader.read_state(24)
+        chain.find_retired_run = lambda _: RetiredRunView(reader, state.epoch, state.history_peaks, lambda *_: False)
+        url = f"{start_api(chain)}/runs/{run_id}"
+        assert read_output(run_loom, f"credits {url}").splitlines() == Path("credits.csv").read_text().splitlines()
+        lines = read_output(run_loom, f"verify {url} --workers 1 {options}").splitlines()
+        assert lines[:4] == Path("verify.txt").read_text().splitlines()[:4]
+        read_output(run_loom, f"export {url} --output-directory model")
+        assert_same_export()
+        client = MeshClient(url, run_id)
+        np.testing.assert_equal(client.fetch_llama_weights(), safetensors.numpy.load_file("export/model.safetensors"))
+        assert client.fetch_credits() == fetch_json(url, "/v1/credits", CreditsView)
+        assert client.fetch_checkpoint(3).hash == reader.read_entry(3).block_hash.hex()
+
+
+@ONE_RUN
+def test_command_for_a_running_mesh_names_the_migration(options, run_loom):
+    result = run_loom("steer show node0")
+    assert result.exit_status == 2 and "`loom migrate`" in result.stderr
