@@ -7,8 +7,6 @@ import sys
 from pathlib import Path
 
 from msgspec.structs import replace
-from tests import conftest
-from tests.audit.test_repeated_adoptions import adopt_next_restore_point
 
 from loom_mesh.chain.records import ChangeTraining, Steering
 from loom_mesh.chain.steering import build_steering_message
@@ -18,6 +16,8 @@ from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.learning.export import export_model, hash_weights_file
 from loom_mesh.learning.model import initialize_weights
 from loom_mesh.learning.model_config import MODEL_PRESETS
+from tests import conftest
+from tests.audit.test_repeated_adoptions import adopt_next_restore_point
 
 output = Path(sys.argv[1]).resolve()
 for seed, name in enumerate(("first", "second", "text")):

@@ -33,7 +33,8 @@ def options(request, run_loom):
 
 
 def read_output(run_loom, command):
-    assert (result := run_loom(command)).exit_status == 0, result.stderr
+    result = run_loom(command)
+    assert result.exit_status == 0, result.stderr
     return result.stdout
 
 

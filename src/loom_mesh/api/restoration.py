@@ -124,9 +124,9 @@ class DeltaRestorer:
         self._due_time = math.inf
         replay, self._replay = self._replay, None  # A failed replay starts again.
         try:
-            if replay is None or self._restored_epoch >= entry.epoch:  # A part may have been damaged since.
-                replay = self._get_builder().restore_deltas(self._closed.is_set)
             with self.budget.charge_time():
+                if replay is None or self._restored_epoch >= entry.epoch:  # A part may have been damaged since.
+                    replay = self._get_builder().restore_deltas(self._closed.is_set)
                 self._restored_epoch, self._replay = next(replay), replay
         except (OSError, UnsupportedReadError) as error:  # An unreachable data mirror is an OSError.
             raise ChainError(entry.epoch, f"the delta is missing and cannot be recomputed: {error}") from None

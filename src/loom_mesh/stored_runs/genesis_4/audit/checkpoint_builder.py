@@ -33,4 +33,4 @@ class ArchiveCheckpointBuilder:
         return self._get_learner().serialize_checkpoint(tip.checkpoint)
 
     def restore_deltas(self, is_cancelled: Callable[[], bool]) -> Iterator[int]:
-        yield from restore_deltas(self._archive, self._get_learner(), is_cancelled)
+        return restore_deltas(self._archive, self._get_learner(), is_cancelled)

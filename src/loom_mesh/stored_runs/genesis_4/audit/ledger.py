@@ -45,13 +45,6 @@ def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
     return LightClient(source).read_state(epoch)
 
 
-def add_late_credit(source: ChainSource, state: ChainState) -> ChainState:
-    """Verify and credit the proofs that `source` has received since the end of the run, if `state` is its last."""
-    if not (state.is_finished and state.has_protocol_2):
-        return state
-    return source.rules.apply_late_proofs(state, source.read_late_proofs())[0]
-
-
 def iterate_checkpoints(
     source: ChainSource,
     learner: Learner,

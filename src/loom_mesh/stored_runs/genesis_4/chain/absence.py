@@ -16,8 +16,6 @@ from loom_mesh.stored_runs.genesis_4.chain.records import (
     Attendance,
     Certificate,
     Kind,
-    Operation,
-    Presence,
     Topic,
 )
 from loom_mesh.stored_runs.genesis_4.chain.signing import Verifier, build_operation_message
@@ -55,16 +53,6 @@ def _list_present_nodes(state: ChainState, attendance: Attendance) -> set[int]:
 def _select_cancelled_misses(miss_counts: Mapping[int, int], present: set[int], age: int) -> dict[int, int]:
     """A heartbeat from before a node's first miss says nothing about its absence."""
     return {node_id: count for node_id in present if (count := miss_counts.get(node_id, 0)) > max(0, age)}
-
-
-def find_cancelled_misses(state: ChainState, operation: Operation) -> dict[int, int]:
-    """Return the miss counts, by node, that `operation` cancels if it is valid."""
-    if isinstance(operation, Presence):
-        return _select_cancelled_misses(state.missed_heartbeats, {operation.node_id}, 0)
-    if isinstance(operation, Attendance):
-        age = state.attendance_epoch - operation.epoch
-        return _select_cancelled_misses(state.missed_heartbeats, _list_present_nodes(state, operation), age)
-    return {}
 
 
 class AbsenceEditor:

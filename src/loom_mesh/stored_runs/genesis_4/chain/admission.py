@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update, verify_update_signature
+from loom_mesh.crypto.keys import verify_update_signature
 from loom_mesh.crypto.signatures import SignatureScheme
 from loom_mesh.stored_runs.genesis_4.chain.genesis import Genesis
 from loom_mesh.stored_runs.genesis_4.chain.records import (
@@ -14,7 +14,6 @@ from loom_mesh.stored_runs.genesis_4.chain.records import (
     Index,
     InvitationProof,
     PublicKey,
-    Record,
     Signature,
 )
 from loom_mesh.stored_runs.genesis_4.chain.state import ChainState
@@ -33,36 +32,12 @@ class Ticket(Struct, frozen=True, forbid_unknown_fields=True):
     issuer: PublicKey | None = None  # The admission key that signed it; by default that of the genesis.
 
 
-class Invitation(Record, frozen=True):
-    """A single-use signing key. It signs the node's keys and is never sent, so no relay can use it for other keys."""
-
-    secret: Digest
-    expiry_epoch: Index
-    admission: Signature
-
-    def sign_identity(self, run_id: bytes, identity: Identity) -> InvitationProof:
-        signature = sign_with_update(self.secret, build_admission_message(run_id, identity))
-        return InvitationProof(derive_update_key(self.secret), self.expiry_epoch, signature)
-
-
 def build_admission_message(run_id: bytes, identity: Identity) -> bytes:
     return hash_values("admission", run_id, identity.public_key, identity.transport_key)
 
 
 def _build_invitation_message(run_id: bytes, public_key: bytes, expiry_epoch: int) -> bytes:
     return hash_values("invitation", run_id, public_key, expiry_epoch)
-
-
-def create_ticket(
-    run_id: bytes, admission_key: NodeKey, identity: Identity, trusted_epoch: int, trusted_hash: bytes
-) -> Ticket:
-    admission = admission_key.sign_message(build_admission_message(run_id, identity))
-    return Ticket(run_id, identity.public_key, admission, trusted_epoch, trusted_hash, issuer=admission_key.public_key)
-
-
-def create_invitation(run_id: bytes, admission_key: NodeKey, secret: bytes, expiry_epoch: int) -> Invitation:
-    message = _build_invitation_message(run_id, derive_update_key(secret), expiry_epoch)
-    return Invitation(secret, expiry_epoch, admission_key.sign_message(message))
 
 
 def explain_unusable_invitation(state: ChainState, invitation: InvitationProof) -> str | None:

@@ -53,11 +53,6 @@ def list_owned_epochs(tasks: ArchivedTasks, key_hash: bytes) -> list[int]:
     return [tasks.first_epoch + offset for offset in range(mask.bit_length()) if mask >> offset & 1]
 
 
-def count_registered_owners(state: ChainState, records: Iterable[ArchivedTasks]) -> int:
-    owners = {key_hash for tasks in records for key_hash in _unpack_table(_OWNER, tasks.owners)}
-    return sum(get_key_hash(state, node_id) in owners for node_id in state.registry)
-
-
 def _remove_owned_tasks(tasks: ArchivedTasks, key_hash: bytes, mask: int) -> ArchivedTasks:
     if key_hash not in tasks.owners:
         return tasks

@@ -133,14 +133,6 @@ def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:
     ]
 
 
-def list_audit_base_epochs(state: ChainState, config: MeshConfig) -> list[int]:
-    """Return the first base of each pending case, and the oldest base of the runs that can still be sampled."""
-    assignments = (*(merged.assignment for merged in state.recent[-1:]), *state.assignments)
-    unsampled_runs = filter(None, (_list_runs(item, config) for item in assignments if config.audit_fraction))
-    cases = (*state.audits.pending, *(min(runs, key=find_replay_start) for runs in unsampled_runs))
-    return sorted({max(0, find_replay_start(case) - config.pipeline_depth) for case in cases})
-
-
 def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
     """Sample the runs that ended with the previous block, which was final before this beacon value was published."""
     assignment, following = state.find_assignment(state.epoch - 1), state.recent[-1].assignment

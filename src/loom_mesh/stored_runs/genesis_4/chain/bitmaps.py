@@ -17,8 +17,6 @@ from typing import TypeVar
 Member = TypeVar("Member")
 
 BLOCK_BITS = 32
-_MIN_COMPRESSED_BITS = 129
-_MAX_COMPRESSED_BITS = BLOCK_BITS << 10
 _HEADER_BITS = 14
 
 
@@ -26,26 +24,9 @@ def encode_plain_mask(mask: int) -> bytes:
     return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
 
 
-def encode_mask(mask: int) -> bytes:
-    plain = encode_plain_mask(mask)
-    if _MIN_COMPRESSED_BITS <= mask.bit_length() <= _MAX_COMPRESSED_BITS:
-        return min(plain, _compress_mask(mask), key=len)
-    return plain
-
-
 def decode_mask(bitmap: bytes) -> int:
     """A malformed bitmap gives the empty set."""
     return _decompress_mask(bitmap) if bitmap.endswith(b"\0") else int.from_bytes(bitmap, "little")
-
-
-def _compress_mask(mask: int) -> bytes:
-    bits = f"{mask:b}"[::-1]
-    blocks = [bits[start : start + BLOCK_BITS] for start in range(0, len(bits), BLOCK_BITS)]
-    runs = list(map(len, "".join(block for block in blocks if "1" in block).split("0")))
-    parameter = min(range(8), key=lambda shift: shift * len(runs) + sum(run >> shift for run in runs))
-    header = f"1{parameter:03b}{len(blocks) - 1:010b}" + "".join("01"["1" in block] for block in blocks)
-    code = header + "".join("0" * (run >> parameter) + f"{1 << parameter | run % (1 << parameter):b}" for run in runs)
-    return int(code, 2).to_bytes((len(code) + 7) // 8) + b"\0"
 
 
 @functools.lru_cache(maxsize=64)
@@ -75,7 +56,3 @@ def build_mask(indices: Iterable[int]) -> int:
 
 def select_members(mask: int, members: Sequence[Member]) -> list[Member]:
     return list(itertools.compress(members, map("1".__eq__, reversed(f"{mask:b}"))))
-
-
-def has_member(bitmap: bytes, members: Sequence[Member], member: Member) -> bool:
-    return member in members and bool(decode_mask(bitmap) >> members.index(member) & 1)

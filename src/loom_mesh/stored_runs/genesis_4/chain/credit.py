@@ -5,8 +5,7 @@ whoever signs under that key has therefore run every task of the period. See jou
 """
 
 import math
-from collections.abc import Container, Iterable, Iterator, Mapping
-from typing import Literal
+from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -14,7 +13,6 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, verify_update_signature
 from loom_mesh.stored_runs.genesis_4.chain.bitmaps import decode_mask, select_members
 from loom_mesh.stored_runs.genesis_4.chain.records import MAX_PERIOD_EPOCHS, Certificate, Kind, Receipt, Topic
-from loom_mesh.stored_runs.genesis_4.chain.retained_credit import get_retained_tasks
 from loom_mesh.stored_runs.genesis_4.chain.signing import Verifier
 from loom_mesh.stored_runs.genesis_4.chain.state import Assignment, ChainState, CreditPeriod
 from loom_mesh.stored_runs.genesis_4.chain.thresholds import MAX_ATTESTER_COUNT
@@ -41,12 +39,6 @@ def count_period_epochs(assignment: Assignment) -> int:
     era = assignment.era
     epoch_count = math.ceil(max(era.group_count / RECEIPTS_PER_BLOCK, era.candidate_count / CLAIMS_PER_EPOCH))
     return min(epoch_count, MAX_PERIOD_EPOCHS - MAX_OMITTED_EPOCHS)
-
-
-def count_credit_delay_epochs(assignment: Assignment) -> int:
-    """Return the most epochs from a task of `assignment` to its credit, if the first attempt succeeds."""
-    claim_epoch_count = count_claim_epochs(max(map(len, assignment.groups)))
-    return count_period_epochs(assignment) + claim_epoch_count + RECEIPT_DELAY_EPOCHS
 
 
 def _is_closed_by_upgrade(state: ChainState, assignment: Assignment, period: CreditPeriod) -> bool:
@@ -149,29 +141,6 @@ def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) ->
         )
     )
     return replace(period, key=key, credited=credited) if is_attested else None
-
-
-def iterate_credited_updates(state: ChainState) -> Iterator[tuple[int, int]]:
-    """Yield the epoch and node id of each credited update that `state` still holds."""
-    for period in state.credit_periods:
-        for node_id, epoch_mask in zip(period.members, period.credited, strict=True):
-            for epoch in select_members(epoch_mask, period.epochs):
-                yield epoch, node_id
-    for node_id in range(len(state.accounts)) if state.absentees else ():
-        yield from ((task.epoch, node_id) for task in get_retained_tasks(state, node_id) if task.is_credited)
-
-
-def get_credit_status(state: ChainState, epoch: int, node_id: int) -> Literal["credited", "pending", "overdue"] | None:
-    """It is pending until the first attempt to claim it has ended, and None if `state` does not hold it."""
-    for period in state.credit_periods:
-        if epoch in period.epochs and node_id in period.members:
-            if period.credited[period.members.index(node_id)] >> epoch - period.first_epoch & 1:
-                return "credited"
-            return "pending" if locate_attempt(period, state.epoch)[0] < 1 else "overdue"
-    for task in get_retained_tasks(state, node_id):
-        if task.epoch == epoch:
-            return "credited" if task.is_credited else "overdue"
-    return None
 
 
 def list_attested_periods(parent: ChainState, state: ChainState) -> list[CreditPeriod]:

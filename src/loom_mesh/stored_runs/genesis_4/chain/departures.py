@@ -3,7 +3,6 @@
 from collections.abc import Sequence, Set
 from typing import NamedTuple
 
-from loom_mesh.stored_runs.genesis_4.chain.assignment import LAG_EPOCHS
 from loom_mesh.stored_runs.genesis_4.chain.reachability import is_public
 from loom_mesh.stored_runs.genesis_4.chain.state import Account
 from loom_mesh.stored_runs.genesis_4.chain.thresholds import compute_quorum
@@ -29,14 +28,6 @@ def select_public_nodes(accounts: Sequence[Account], node_ids: Set[int]) -> set[
 
 def _compute_min_size(earlier_size: int) -> int:
     return 3 * (earlier_size // HOSTILE_DIVISOR)
-
-
-def count_deferral_epochs(registry_size: int) -> int:
-    """Return for how many epochs the limit on the rate of departures can defer the last leavers of a registry."""
-    epoch_count = 0
-    while (registry_size := _compute_min_size(registry_size)) > MIN_REGISTRY_SIZE:
-        epoch_count += LAG_EPOCHS + 1
-    return epoch_count
 
 
 def select_departures(

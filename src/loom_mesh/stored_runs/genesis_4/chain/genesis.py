@@ -2,17 +2,14 @@
 
 import functools
 import ipaddress
-from collections.abc import Sequence
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.crypto.signatures import BLS, SignatureScheme
 from loom_mesh.stored_runs.genesis_4.chain.config import RunConfig
-from loom_mesh.stored_runs.genesis_4.chain.planner import Plan, create_plan, validate_group_count
+from loom_mesh.stored_runs.genesis_4.chain.planner import Plan, create_plan
 from loom_mesh.stored_runs.genesis_4.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.stored_runs.genesis_4.chain.records import (
     AdoptWeights,
@@ -29,7 +26,6 @@ from loom_mesh.stored_runs.genesis_4.chain.records import (
     Signature,
     Steering,
     Upgrade,
-    build_possession_message,
     hash_public_key,
 )
 from loom_mesh.stored_runs.genesis_4.chain.state import TrainingControls
@@ -152,44 +148,3 @@ def is_valid_address(address: NodeAddress | None) -> bool:
     except ValueError:
         return False
     return not (host.is_multicast or host.is_unspecified or host.is_link_local or "%" in address[0])
-
-
-def create_member(key: NodeKey, name: str, address: NodeAddress | None) -> Member:
-    identity = Identity(key.public_key, key.transport_key, name)
-    member = Member(identity, address, key.sign_message(build_possession_message(identity)))
-    try:
-        return msgspec.json.decode(msgspec.json.encode(member), type=Member)
-    except msgspec.ValidationError as error:
-        raise ValueError(f"{name=} or {address=} is invalid: {error}") from error
-
-
-def create_genesis(
-    config: RunConfig,
-    admission_key: bytes,
-    members: Sequence[Member],
-    seed: bytes,
-    scheme: SignatureScheme = BLS,
-    predecessor: Predecessor | None = None,
-) -> Genesis:
-    keys: set[bytes] = set()
-    proven_hashes = {account.key_hash for account in predecessor.accounts} if predecessor else set()
-    for member in members:
-        identity = member.identity
-        message = build_possession_message(identity)
-        is_from_registry = not any(member.possession_proof) and hash_public_key(identity.public_key) in proven_hashes
-        if not is_from_registry and not scheme.verify_signature(
-            [identity.public_key], message, member.possession_proof
-        ):
-            raise ValueError(f"member {identity.name!r} has an invalid possession_proof")
-        if not is_valid_address(member.address):
-            raise ValueError(f"member {identity.name!r} has address={member.address}, expected a unicast IP address")
-        if identity.public_key in keys or identity.transport_key in keys:
-            raise ValueError(f"member {identity.name!r} has the same key as an earlier member")
-        keys |= {identity.public_key, identity.transport_key}
-    if not any(member.address for member in members):
-        raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
-    plan = create_plan(config, len(members))
-    validate_group_count(config.mesh, len(members))
-    genesis = Genesis(config, plan, admission_key, tuple(members), seed, predecessor=predecessor)
-    # Decoding validates the settings and converts integers in float fields, so `run_id` equals that of the stored file.
-    return msgspec.json.decode(msgspec.json.encode(genesis), type=Genesis)

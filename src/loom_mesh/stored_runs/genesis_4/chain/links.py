@@ -17,11 +17,6 @@ def get_reachability(link: int) -> int:
     return link & 15
 
 
-def get_weight(link: int) -> float:
-    """Return the declared rate over the planned one."""
-    return (link >> 4) / WEIGHT_STEPS
-
-
 def compute_relay_factor(links: bytes) -> float:
     """Return the most members of one class per member that can connect to them; at least 1.
 

@@ -12,7 +12,6 @@ from loom_mesh.stored_runs.genesis_4.chain.state import ChainState
 DECLARATION_COUNT = 7
 MIN_DECLARATION_COUNT = 3  # Fewer do not limit the next one, since one leader may have chosen their median.
 MAX_PACE_RATIO = 2  # Of a stored declaration to the pace before it, or the inverse.
-MAX_UNDECLARED_DEVIATION = 0.1
 
 
 def get_pace_seconds(state: ChainState) -> float:
@@ -35,13 +34,3 @@ def append_declaration(state: ChainState, declaration: PaceDeclaration) -> tuple
         max_milliseconds = MAX_PACE_MILLISECONDS if _has_task_grown(state) else pace * MAX_PACE_RATIO
         milliseconds = min(max(milliseconds, pace // MAX_PACE_RATIO), max_milliseconds)
     return (*state.pace_declarations, milliseconds)[-DECLARATION_COUNT:]
-
-
-def create_declarations(state: ChainState, measured_seconds: float) -> tuple[PaceDeclaration, ...]:
-    """Return a leader's declaration, unless it has measured nothing or the chain already agrees with it."""
-    milliseconds = min(round(1000 * measured_seconds), MAX_PACE_MILLISECONDS)
-    close_count = sum(
-        abs(declared - milliseconds) <= MAX_UNDECLARED_DEVIATION * milliseconds for declared in state.pace_declarations
-    )
-    is_due = state.has_protocol_2 and milliseconds and close_count < DECLARATION_COUNT
-    return (PaceDeclaration(milliseconds),) if is_due else ()

@@ -28,7 +28,6 @@ MIN_ATTESTATION_PROBABILITY = 0.99
 ABSENT_SHARES = {3: 0.2, 64: 0.3}
 DATAGRAM_BYTES = 1280  # The minimum MTU of IPv6.
 DATAGRAM_OVERHEAD_BYTES = 48
-SIGNED_MESSAGE_BYTES = 142  # A vote or certificate in its datagram, without the signer bitmap.
 PART_HEADER_BYTES = 100  # Upper bound on a part in its message, without payload, proof, contributors and commitments.
 SLICE_ENTRY_BYTES = 44  # Upper bound on an encoded SliceEntry without contributors and commitments.
 ENTRY_HEADER_BYTES = 600  # Upper bound on a block and its certificate, without the signer bitmap.
@@ -44,11 +43,8 @@ DELTA_PART_FACTOR = 1.4  # Parts of the delta take the most hops, so they are sm
 MAX_MERGE_CAP_SHARE = 1 / 7  # For the inputs of one group's merges.
 MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
-OVERLAP_CAP_SHARE = 0.45
 MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
-WAIT_BYTES_PER_SECOND = 70  # What keepalives, lookups and polls cost a public node among nodes behind NAT.
 NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
-SUBMISSION_BYTES_PER_NODE = 6  # Received by an epoch's leader.
 BODY_COPY_COUNT = 3  # Sent by a relay.
 # A payload is worthwhile up to the fixed costs of an epoch: its round trips, and several times its control bytes.
 PAYLOAD_SECONDS = 2
@@ -165,66 +161,6 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def group_count(self) -> int:
         return self.exchange.topology.group_count
-
-    @property
-    def usable_traffic_bytes(self) -> int:
-        """The limit of a window. The rest of the cap is for bytes that are already under way."""
-        return int(0.95 * self.traffic_cap_bytes)
-
-    @property
-    def peer_quota_bytes(self) -> int:
-        """Accepted from one peer in one window without a request."""
-        return self.traffic_cap_bytes // 12
-
-    @property
-    def history_peer_bytes(self) -> int:
-        """Of old epochs, served to one peer in one window."""
-        return self.traffic_cap_bytes // 16
-
-    @property
-    def old_delta_bytes(self) -> int:
-        """For the repair of old deltas in one window."""
-        return self.traffic_cap_bytes // 4
-
-    @property
-    def optional_traffic_bytes(self) -> int:
-        """A fuller window gets no optional transfers."""
-        return int(0.7 * self.traffic_cap_bytes)
-
-    @property
-    def overlap_traffic_bytes(self) -> int:
-        """A fuller window gets no parts of later epochs, which leaves room to repair those of the next block."""
-        return int(OVERLAP_CAP_SHARE * self.traffic_cap_bytes)
-
-    @property
-    def max_wait_seconds(self) -> float:
-        """In a longer epoch, the upkeep of paths through NAT leaves a public node no room for the exchange."""
-        return self.traffic_cap_bytes / 3 / WAIT_BYTES_PER_SECOND
-
-    @property
-    def max_sync_bytes(self) -> int:
-        """Served to all nodes together in one epoch, unless that is long overdue."""
-        return self.traffic_cap_bytes // 7
-
-    @property
-    def repair_reserve_bytes(self) -> int:
-        """What downloads beyond `urgent_sync_bytes` leave in a server's window, for the parts that voters lack."""
-        return self.traffic_cap_bytes // 5
-
-    @property
-    def urgent_sync_bytes(self) -> int:
-        """Served ahead of the exchange, whose quota on a public node often leaves nothing."""
-        return int(0.085 * self.traffic_cap_bytes)
-
-    @property
-    def voter_sync_bytes(self) -> int:
-        """Of recent epochs, served to all voters together in one window."""
-        return math.ceil(0.1 * self.traffic_cap_bytes)
-
-    @property
-    def direct_registration_count(self) -> int:
-        """The registrations per epoch that may bypass the relays."""
-        return self.traffic_cap_bytes // 5000
 
     @property
     def manifest_bytes(self) -> int:
@@ -378,18 +314,6 @@ def validate_group_count(mesh: MeshConfig, node_count: int) -> None:
         threshold = compute_threshold(node_count, _count_attesters(node_count, mesh.group_count), mesh)
         raise PlanError(
             f"{mesh.group_count=} leaves {node_count // mesh.group_count} nodes in a group, below {threshold=}"
-        )
-
-
-def check_window_fits(plan: Plan) -> None:
-    """Reject a plan for a new run if its worst node overfills a window, with the costs that `budget_bytes` omits."""
-    byte_count = sum(plan.budget_bytes.values()) + plan.exchange.upkeep_bytes
-    byte_count += SUBMISSION_BYTES_PER_NODE * plan.node_count
-    if byte_count > plan.usable_traffic_bytes:
-        raise PlanError(
-            f"the busiest of {plan.node_count} nodes needs {byte_count} bytes per epoch, but the traffic cap leaves "
-            f"{plan.usable_traffic_bytes}; set mesh.payload_bytes below {plan.exchange.payload_bytes}, "
-            "or raise mesh.traffic_fraction"
         )
 
 

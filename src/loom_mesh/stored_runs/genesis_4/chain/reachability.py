@@ -4,22 +4,14 @@ Bits 0-1 hold the level in the run's primary address family, which is that of mo
 the other family. Level 0 means no connectivity.
 """
 
-import bisect
-from typing import Annotated, NamedTuple, TypeAlias
+from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
-
 Reachability: TypeAlias = Annotated[int, Meta(ge=0, le=15)]
 
-OUTBOUND_ONLY = 1  # Its NAT selects a new port for each destination.
 PUNCHABLE = 2  # Its NAT or firewall keeps one mapping, and admits the addresses that the node has sent to.
 PUBLIC = 3  # It receives datagrams from any address.
-
-
-def combine_levels(primary_level: int, secondary_level: int) -> Reachability:
-    return primary_level | secondary_level << 2
 
 
 def split_levels(reachability: Reachability) -> tuple[int, int]:
@@ -34,25 +26,3 @@ def is_public(reachability: Reachability) -> bool:
 def can_connect(first: Reachability, second: Reachability) -> bool:
     """Return whether the nodes share an address family in which one is public or both are punchable."""
     return (first & 3) + (second & 3) > PUBLIC or (first >> 2) + (second >> 2) > PUBLIC
-
-
-class PeerEntry(NamedTuple):
-    public_key: bytes
-    reachability: Reachability
-
-
-class PeerTable:
-    """What the transport knows about the registered nodes. Its keys are transport keys."""
-
-    def __init__(self, entries: dict[bytes, PeerEntry]) -> None:
-        self.entries = entries
-        self._sorted_keys = sorted(entries)
-        self.public_node_keys = list(filter(self.is_public_node, self._sorted_keys))
-
-    def is_public_node(self, key: bytes) -> bool:
-        return key in self.entries and is_public(self.entries[key].reachability)
-
-    def find_keys(self, prefix: bytes) -> list[bytes]:
-        """Return at most four keys, which bounds the work that one message causes."""
-        start = bisect.bisect_left(self._sorted_keys, prefix)
-        return [key for key in self._sorted_keys[start : start + 4] if key[:KEY_PREFIX_BYTES] == prefix]

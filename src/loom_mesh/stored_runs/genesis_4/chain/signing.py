@@ -6,9 +6,8 @@ from dataclasses import dataclass
 import msgspec
 
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import SignatureScheme
-from loom_mesh.crypto.xeddsa import sign_with_transport_key, verify_transport_signature
+from loom_mesh.crypto.xeddsa import verify_transport_signature
 from loom_mesh.stored_runs.genesis_4.chain.bitmaps import decode_mask, select_members
 from loom_mesh.stored_runs.genesis_4.chain.records import (
     Absence,
@@ -28,11 +27,6 @@ JOIN_DIGEST_BYTES = 16  # The signer fixes the Join, so only second preimages ma
 
 def build_vote_message(run_id: bytes, topic: Topic, digest: bytes) -> bytes:
     return hash_values("vote", run_id, topic, digest)
-
-
-def prove_transport_key(join: Join, key: NodeKey) -> ProvenJoin:
-    signature = sign_with_transport_key(key.transport_secret, build_possession_message(join.identity))
-    return ProvenJoin(**msgspec.structs.asdict(join), transport_signature=signature)
 
 
 def has_proven_transport_key(join: Join) -> bool:

@@ -12,7 +12,7 @@ from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.mountain_range import hash_peaks
 from loom_mesh.stored_runs.genesis_4.chain.beacon import shuffle_nodes
 from loom_mesh.stored_runs.genesis_4.chain.planner import ExchangePlan
-from loom_mesh.stored_runs.genesis_4.chain.reachability import PeerEntry, PeerTable, is_public
+from loom_mesh.stored_runs.genesis_4.chain.reachability import is_public
 from loom_mesh.stored_runs.genesis_4.chain.records import (
     AdoptWeights,
     ArchivedTasks,
@@ -25,13 +25,11 @@ from loom_mesh.stored_runs.genesis_4.chain.records import (
     Record,
     Steering,
     Upgrade,
-    hash_public_key,
 )
 from loom_mesh.stored_runs.genesis_4.chain.thresholds import MAX_ATTESTER_COUNT, compute_quorum
 from loom_mesh.stored_runs.genesis_4.learning.data.config import DataConfig
 from loom_mesh.stored_runs.genesis_4.learning.epoch_settings import EpochSettings
 
-DEGRADED_ABSENT_FRACTION = 0.2
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
 STATE_CHUNK_BYTES = 4096
 MAX_UNMATCHED_FOUNDER_COUNT = 8
@@ -169,19 +167,6 @@ class Assignment(Record, frozen=True, dict=True):
         """Nodes that are no candidates yet lead only after every candidate has failed."""
         (drawn,) = self.draw_committees(1, len(self.candidates.nodes), "leaders")
         return tuple(dict.fromkeys((self.leader, *drawn, *self.registry)))
-
-    @functools.cached_property
-    def relays(self) -> tuple[int, ...]:
-        """The public candidates in random order, then the public nodes that are no candidates yet."""
-        (drawn,) = self.draw_committees(1, len(self.candidates.nodes), "relays", is_public=True)
-        return tuple(dict.fromkeys((*drawn, *self.public_nodes)))
-
-    @functools.cached_property
-    def _group_indices(self) -> dict[int | None, int]:
-        return {node_id: group for group, members in enumerate(self.groups) for node_id in members}
-
-    def find_group(self, node_id: int | None) -> int | None:
-        return self._group_indices.get(node_id)
 
     def get_leader(self, view: int) -> int:
         return self._leaders[view % len(self._leaders)] if view else self.leader
@@ -368,20 +353,6 @@ class ChainState(Record, frozen=True, dict=True):
         return Roster(self.registry, tuple(public_nodes))
 
     @functools.cached_property
-    def peer_table(self) -> PeerTable:
-        accounts = map(self.accounts.__getitem__, self.registry)
-        return PeerTable(
-            {
-                item.identity.transport_key: PeerEntry(item.identity.public_key, item.profile.reachability)
-                for item in accounts
-            }
-        )
-
-    @property
-    def has_many_absent_nodes(self) -> bool:
-        return len(self.missed_heartbeats) > DEGRADED_ABSENT_FRACTION * len(self.registry)
-
-    @functools.cached_property
     def _history_holder_count(self) -> int:
         return sum(not self.accounts[node_id].profile.lacks_history for node_id in self.registry)
 
@@ -407,11 +378,6 @@ class ChainState(Record, frozen=True, dict=True):
 
     def find_expired_account(self, key_hash: bytes) -> ExpiredAccount | None:
         return next((item for item in self.expired_accounts.get(key_hash[0], ()) if item.key_hash == key_hash), None)
-
-    def is_banned_key(self, public_key: bytes) -> bool:
-        if expired := self.find_expired_account(hash_public_key(public_key)):
-            return expired.is_banned
-        return any(self.accounts[node_id].identity.public_key == public_key for node_id in self.banned)
 
     def find_assignment(self, epoch: int) -> Assignment | None:
         """Search the recent epochs and those in the pipeline."""

@@ -1,7 +1,6 @@
 """Signed, numbered changes by the holders of the steering keys. None alters a checkpoint, a threshold or credit."""
 
 import operator
-from collections import Counter
 
 from msgspec.structs import asdict, replace
 
@@ -63,12 +62,6 @@ def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tupl
     else:
         ready_count = sum(item.protocol_version >= change.protocol_version for item in profiles)
     return ready_count, -(-READY_PERCENT * len(profiles) // 100)
-
-
-def list_prepared_epochs(state: ChainState) -> list[int]:
-    """Return the epochs that more registered nodes declare as stored than an adoption tolerates false declarations."""
-    counts = Counter(state.accounts[node_id].profile.prepared_epoch for node_id in state.registry)
-    return [epoch for epoch, count in counts.items() if 100 * count > (100 - READY_PERCENT) * len(state.registry)]
 
 
 def is_due(state: ChainState, steering: Steering) -> bool:

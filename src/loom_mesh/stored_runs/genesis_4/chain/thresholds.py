@@ -9,12 +9,7 @@ from loom_mesh.stored_runs.genesis_4.chain.config import MeshConfig
 
 # Only this many members of a group attest. More would lengthen every attestation and add little availability.
 MAX_ATTESTER_COUNT = 64
-VIEWS_PER_ROUND = 3  # Also the view of the default block, which has no delta, operations or beacon value.
 FIRST_EMPTY_VIEW = 2  # From here on, voters accept a block without a delta although they hold one.
-
-
-def has_leader(view: int) -> bool:
-    return view == 0 or view % VIEWS_PER_ROUND > 0
 
 
 def compute_quorum(node_count: int) -> int:

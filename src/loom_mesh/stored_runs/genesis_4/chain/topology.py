@@ -33,10 +33,6 @@ class Topology(Record, frozen=True):
         return (self.row_count + (self.row_count > 1)) * self.slice_count
 
     @property
-    def role_count(self) -> int:
-        return self.group_count + self.merge_count
-
-    @property
     def output_count(self) -> int:
         return self.group_count * self.slice_count + self.merge_count
 
@@ -52,12 +48,6 @@ class Topology(Record, frozen=True):
         """Return 0 for training, or the number of the merge's round."""
         return (role >= self.group_count) + (role >= self.group_count + self.row_count * self.slice_count)
 
-    def list_outputs(self, role: int) -> range:
-        if role < self.group_count:
-            return range(role * self.slice_count, (role + 1) * self.slice_count)
-        output = self.group_count * (self.slice_count - 1) + role
-        return range(output, output + 1)
-
     def list_inputs(self, role: int) -> range:
         """Return the outputs that the merge `role` averages."""
         merge, sketch_count = role - self.group_count, self.group_count * self.slice_count
@@ -65,13 +55,6 @@ class Topology(Record, frozen=True):
         if merge < first_round_count:
             return range(merge, sketch_count, first_round_count)
         return range(sketch_count + merge % self.slice_count, sketch_count + first_round_count, self.slice_count)
-
-    def get_consumer(self, output: int) -> int:
-        """Return the merge that averages `output`, which must not be part of the delta."""
-        first_round_count = self.row_count * self.slice_count
-        if output < self.group_count * self.slice_count:
-            return self.group_count + output % first_round_count
-        return self.group_count + first_round_count + output % self.slice_count
 
     def list_initial_mergers(self) -> tuple[int, ...]:
         return tuple(merge % self.group_count for merge in range(self.merge_count))

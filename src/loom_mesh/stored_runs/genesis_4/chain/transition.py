@@ -170,12 +170,6 @@ class ChainRules:
         editor.apply_body(body)
         return editor.build_state(state.assignments[0].get_leader(view))
 
-    def apply_bodies(self, state: ChainState, bodies: Iterable[Body]) -> ChainState:
-        """Return a state that tells which operations would still apply after blocks with `bodies`."""
-        for body in bodies:
-            state = self._apply_operations(state, body, 0).inherit_caches(state)
-        return state
-
     def apply_late_proofs(self, state: ChainState, proofs: Iterable[LateProof]) -> tuple[ChainState, list[LateProof]]:
         """Return a finished state with the credit of `proofs`, and those that added any. No block commits to it."""
         editor = StateEditor(self.genesis, self.scheme, archive_open_tasks(self.genesis.run_id, state))

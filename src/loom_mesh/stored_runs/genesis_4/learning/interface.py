@@ -14,7 +14,6 @@ from loom_mesh.stored_runs.genesis_4.learning.epoch_settings import EpochSetting
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-    from loom_mesh.exact.interface import FloatArray
 
 Arrays: TypeAlias = Mapping[str, "NDArray[Any]"]
 
@@ -76,9 +75,6 @@ class Learner(Protocol):
     def merge_slices(self, settings: EpochSettings, inputs: Sequence[WeightedSlice], is_last_round: bool) -> bytes:
         """Return the robust average of one slice of sketches or of partial averages. Malformed inputs are ignored."""
 
-    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
-        """Download the shared batches of the deltas that follow `checkpoint`, so that those need no mirror."""
-
     def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
         """Do the part of `apply_delta` that does not depend on the delta. Most epochs have none."""
 
@@ -95,13 +91,3 @@ class Learner(Protocol):
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         """Invert `serialize_checkpoint`; `chunks` may split the encoding anywhere."""
-
-    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, "FloatArray"]:
-        """Return the model's weights. Each lookup converts one tensor to float32."""
-
-    def compute_validation_loss(self, weights: Mapping[str, "FloatArray"], sequence_count: int = ...) -> float:
-        """Return nats per held-out token."""
-
-
-def count_checkpoint_bytes(learner: Learner, checkpoint: Checkpoint) -> int:
-    return sum(memoryview(buffer).nbytes for buffer in learner.serialize_checkpoint(checkpoint))

@@ -19,7 +19,7 @@ from loom_mesh.stored_runs.genesis_4.learning import hyperparameters as rules
 from loom_mesh.stored_runs.genesis_4.learning.averaging import compute_robust_average
 from loom_mesh.stored_runs.genesis_4.learning.checkpoint import CheckpointCodec
 from loom_mesh.stored_runs.genesis_4.learning.data.config import DataConfig
-from loom_mesh.stored_runs.genesis_4.learning.data.sampling import VALIDATION_SEQUENCE_COUNT, Dataset
+from loom_mesh.stored_runs.genesis_4.learning.data.sampling import Dataset
 from loom_mesh.stored_runs.genesis_4.learning.epoch_settings import EpochSettings
 from loom_mesh.stored_runs.genesis_4.learning.factors import compute_factors, create_factor
 from loom_mesh.stored_runs.genesis_4.learning.initialization import create_initial_weights
@@ -47,7 +47,7 @@ from loom_mesh.stored_runs.genesis_4.learning.shared_step import (
 )
 from loom_mesh.stored_runs.genesis_4.learning.slice_codec import decode_slice, encode_slice
 from loom_mesh.stored_runs.genesis_4.learning.training_config import TrainingConfig
-from loom_mesh.stored_runs.genesis_4.learning.weights import WeightView, encode_weights, view_weights
+from loom_mesh.stored_runs.genesis_4.learning.weights import WeightView, encode_weights
 
 PREFETCHED_STEP_COUNT = 64
 
@@ -131,12 +131,6 @@ class SketchLearner:
         byte_limit = settings.delta_slice_bytes if is_last_round else settings.partial_slice_bytes
         return encode_slice(settings, self._average_slices(settings, [inputs])[0][0], byte_limit)
 
-    def prefetch_batches(self, checkpoint: Checkpoint, settings: EpochSettings) -> None:
-        step_count = checkpoint.tensors["step_count"].item()
-        steps = *range(step_count, step_count + PREFETCHED_STEP_COUNT), *rules.REPEATED_STEPS
-        for step_index in filter(rules.has_shared_batch, steps):
-            self._get_shared_batch(step_index, settings)
-
     def refresh_factors(self, parent: Checkpoint, settings: EpochSettings) -> Arrays:
         step_count = parent.tensors["step_count"]
         if not rules.has_shared_batch(step_index := step_count.item()):
@@ -175,16 +169,6 @@ class SketchLearner:
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         return self._codec.decode_checkpoint(chunks)
-
-    def get_weights(self, checkpoint: Checkpoint) -> Mapping[str, FloatArray]:
-        return view_weights(self.model, checkpoint.tensors)
-
-    def compute_validation_loss(
-        self, weights: Mapping[str, FloatArray], sequence_count: int = VALIDATION_SEQUENCE_COUNT
-    ) -> float:
-        tokens = self.dataset.get_validation_batch(sequence_count, self.model.sequence_length)
-        with self._memory_lock:
-            return self._decoder.compute_loss(self._decoder.upload_weights(weights), tokens)
 
     def _get_shared_batch(self, step_index: int, settings: EpochSettings) -> IntegerArray:
         step_index = rules.get_batch_step(step_index, settings)

@@ -16,7 +16,6 @@ GradientConsumer: TypeAlias = Callable[[str, Tensor], None]  # (weight name, gra
 LinearObserver: TypeAlias = Callable[[str, Tensor, Tensor], None]  # (weight name, inputs, output gradient)
 
 INITIAL_WEIGHT_BOUND = 0.035  # A standard deviation of 0.02.
-EVALUATION_TOKEN_COUNT = 512  # Tokens per forward pass of compute_loss; bounds its memory.
 
 
 def initialize_weights(config: ModelConfig, seed: int | bytes) -> dict[str, FloatArray]:
@@ -55,12 +54,6 @@ class Decoder:
     def upload_weights(self, weights: Mapping[str, FloatArray]) -> dict[str, Tensor]:
         """Return a copy of `weights` in the backend's memory."""
         return {name: self.backend.upload_array(values) for name, values in weights.items()}
-
-    def compute_loss(self, weights: Weights, tokens: IntegerArray) -> float:
-        self._validate_inputs(weights, tokens)
-        graph = _Graph(self, weights, lambda name, gradient: None, None, keep_activations=False)
-        batches = _split_batch(tokens, max(1, EVALUATION_TOKEN_COUNT // self.config.sequence_length))
-        return self._average_losses([graph.apply_model(batch, 1.0)[0] for batch in batches])
 
     def compute_gradients(
         self,

@@ -110,27 +110,8 @@ class ModelConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return sum(map(math.prod, self.weight_shapes.values()))
 
 
-def split_llama_tensors(config: ModelConfig, weights: Mapping[str, Any]) -> dict[str, Any]:
-    """Return views of `weights` under the tensor names of a Hugging Face Llama model."""
-    check_weight_shapes(config.weight_shapes, weights)
-    return {part.llama_name: weights[name][part.rows] for name, parts in config.weight_parts.items() for part in parts}
-
-
 def check_weight_shapes(expected_shapes: Mapping[str, tuple[int, ...]], weights: Mapping[str, Any]) -> None:
     for name, expected_shape in expected_shapes.items():
         shape = tuple(weights[name].shape) if name in weights else None
         if shape != expected_shape:
             raise ValueError(f"weight {name!r} has {shape=}; expected {expected_shape}")
-
-
-MODEL_PRESETS = {
-    "tiny": ModelConfig(width=32, hidden_width=64, layer_count=2, head_count=2, sequence_length=32),
-    "1m": ModelConfig(),
-    "10m": ModelConfig(width=320, hidden_width=896, layer_count=8, head_count=5, sequence_length=256),
-    "100m": ModelConfig(
-        vocabulary_size=8192, width=768, hidden_width=2176, layer_count=12, head_count=12, sequence_length=1024
-    ),
-    "1.3b": ModelConfig(
-        vocabulary_size=32768, width=2048, hidden_width=5248, layer_count=24, head_count=16, sequence_length=2048
-    ),
-}

@@ -2,7 +2,6 @@
 
 import msgspec
 
-from loom_mesh.stored_runs.genesis_4.learning.model_config import ModelConfig
 from loom_mesh.stored_runs.genesis_4.learning.ranges import check_ranges
 
 DEFAULT_SEQUENCE_COUNT = 32
@@ -47,6 +46,3 @@ class TrainingConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def get_sequence_count(self) -> int:
         stated_count = self.local_step_count * (self.sequences_per_step or _DEFAULT_SEQUENCES_PER_STEP)
         return self.sequence_count or stated_count or max(DEFAULT_SEQUENCE_COUNT, self.sequences_per_step)
-
-    def get_task_token_count(self, model: ModelConfig) -> int:
-        return self.get_sequence_count() * model.sequence_length

@@ -2,28 +2,23 @@
 
 import contextlib
 import functools
-import itertools
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
 
-from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
-from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
+from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.crypto.mountain_range import find_leaf
 from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
 from loom_mesh.storage.interface import Store
-from loom_mesh.stored_runs.genesis_4.chain.audit_cases import list_audit_base_epochs
 from loom_mesh.stored_runs.genesis_4.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
 from loom_mesh.stored_runs.genesis_4.chain.light_client import decode_parent_state
 from loom_mesh.stored_runs.genesis_4.chain.records import AdoptWeights, Block, LateProof, LedgerEntry, list_part_digests
 from loom_mesh.stored_runs.genesis_4.chain.state import ChainState
-from loom_mesh.stored_runs.genesis_4.chain.steering import find_upcoming_adoption, list_prepared_epochs
 from loom_mesh.stored_runs.genesis_4.chain.transition import ChainRules
 from loom_mesh.stored_runs.genesis_4.learning.interface import Checkpoint, Learner
-from loom_mesh.stored_runs.genesis_4.learning.window import find_sketch_start
-from loom_mesh.stored_runs.genesis_4.storage.layout import StorageLayout
+from loom_mesh.stored_runs.genesis_4.storage.layout import list_state_epochs
 
-MAX_REQUESTED_SNAPSHOT_COUNT = 2  # Older snapshots that are retained while peers download them.
 LATE_PROOFS_KEY = "late_proofs"
 
 Value = TypeVar("Value")
@@ -51,7 +46,7 @@ class Archive:
     """Thread-safe. Reads raise ChainError, naming the epoch, for data that is missing or corrupt."""
 
     def __init__(self, rules: ChainRules, store: Store) -> None:
-        self.rules, self.store, self.layout = rules, store, StorageLayout(rules.genesis.config, rules.genesis.plan)
+        self.rules, self.store = rules, store
         self.trusted_checkpoint: tuple[int, bytes] | None = None
 
     def read_value(self, key: str, value_type: type[Value]) -> Value | None:
@@ -72,28 +67,6 @@ class Archive:
         """Return the proofs that arrived after the run had finished."""
         return self.read_value(LATE_PROOFS_KEY, list[LateProof]) or []
 
-    def encode_entry(
-        self, parent: ChainState, entry: LedgerEntry, state: ChainState, is_latest: bool = True
-    ) -> tuple[dict[str, object], list[bytes]]:
-        """Return the values and blobs that store a verified entry, given the states before and after it."""
-        values: dict[str, object] = {f"entry/{state.epoch}": entry}
-        if is_latest:
-            values["latest_epoch"] = state.epoch
-        precedes_snapshot = is_latest and (state.epoch + 1) % self.layout.state_interval_epochs == 0
-        if precedes_snapshot or state.epoch % self.layout.segment_epochs == 0:
-            values |= self.encode_state(state)
-            old_epoch = state.epoch - 2 * self.layout.segment_epochs
-            if old_epoch > self.read_first_epoch() and old_epoch % self.layout.segment_epochs:
-                values[f"state/{old_epoch}"] = None
-        inner_nodes = encode_new_nodes(parent.history_peaks, state.epoch, state.block_hash)
-        return values, [msgspec.msgpack.encode(entry.block), *inner_nodes]
-
-    def encode_state(self, state: ChainState) -> dict[str, object]:
-        return {f"state/{state.epoch}": msgspec.Raw(state.encode_fields())}
-
-    def encode_skip(self, state: ChainState) -> dict[str, object]:
-        return self.encode_state(state) | {"first_epoch": state.epoch, "latest_epoch": state.epoch}
-
     def find_entry(self, epoch: int) -> LedgerEntry | None:
         entry = self.read_value(f"entry/{epoch}", LedgerEntry)
         return entry if entry and 0 < epoch == entry.block.epoch else None
@@ -109,12 +82,6 @@ class Archive:
             error.digest = digest
             raise error
         return blob
-
-    def read_ancestor_block(self, state: ChainState, epoch: int) -> Block:
-        """Return the block of `epoch` that the mountain range of `state` proves."""
-        read_blob = functools.partial(self.read_blob, epoch)
-        digest = find_leaf(state.history_peaks, state.epoch + 1, epoch, read_blob)
-        return msgspec.msgpack.decode(read_blob(digest), type=Block)
 
     def read_weights_root(self, epoch: int) -> bytes:
         predecessor = self.rules.genesis.predecessor
@@ -137,11 +104,6 @@ class Archive:
     def list_missing_parts(self, entry: LedgerEntry) -> list[bytes]:
         return [digest for digest in list_part_digests(entry.manifest) if self.store.read_blob(digest) is None]
 
-    def read_encoded_state(self, epoch: int) -> bytes:
-        if len(data := self.store.read_record(f"state/{epoch}") or b"") <= 1:  # A pruned state is stored as nil.
-            raise MissingRecordError(epoch, "the chain state is missing or corrupt")
-        return data
-
     def find_stored_state(self, epoch: int) -> ChainState | None:
         if not epoch:
             return self.rules.create_initial_state()
@@ -150,7 +112,7 @@ class Archive:
 
     def read_nearest_state(self, epoch: int) -> ChainState:
         """Return the state of `epoch`, or the one before the first missing entry that it depends on."""
-        starts = self.layout.list_state_epochs(epoch)
+        starts = list_state_epochs(epoch, self.rules.genesis.config.mesh.snapshot_interval_epochs)
         if (state := next(filter(None, map(self.find_stored_state, starts)), None)) is None:
             raise MissingRecordError(epoch, "the chain state is missing or corrupt")
         while state.epoch < epoch and (entry := self.find_entry(state.epoch + 1)):
@@ -206,49 +168,3 @@ class Archive:
             while True:
                 tip = self.advance_tip(learner, tip)
         return tip
-
-    def replace_snapshot(self, learner: Learner, tip: Tip) -> None:
-        """Store a snapshot, and delete none of another epoch."""
-        chunk_bytes = self.rules.genesis.plan.chunk_bytes
-        chunks = map(bytes, split_chunks(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes))
-        index_blobs = build_index_blobs(learner.serialize_checkpoint(tip.checkpoint), chunk_bytes)
-        self.store.write_snapshot(tip.state.epoch, itertools.chain(chunks, index_blobs))
-
-    def write_snapshot(self, learner: Learner, tip: Tip, requested_epochs: Sequence[int] = ()) -> None:
-        """Store a snapshot, and delete old ones but the first `requested_epochs`. The deltas can reproduce them."""
-        self.replace_snapshot(learner, tip)
-        stored = self.store.list_snapshots()
-        retained = {0, *stored[-self.layout.retained_snapshot_count :]}
-        depth = self.rules.genesis.config.mesh.pipeline_depth
-        for base_epoch in list_audit_base_epochs(tip.state, self.rules.genesis.config.mesh):
-            retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
-        assignment = tip.state.assignments[0]  # After a restart, the trainer replays its group's residual.
-        starts = [find_sketch_start(assignment.epoch, *item) for item in enumerate(assignment.residual_start_epochs)]
-        retained.update([epoch for epoch in stored if epoch <= min(starts) - depth][-1:])
-        # The oldest retained snapshot may precede the latest adoption.
-        adoptions = filter(None, (find_upcoming_adoption(tip.state), tip.state.controls.adoption))
-        retained.update(change.source_epoch for change in adoptions)
-        retained.update(list_prepared_epochs(tip.state))  # A withdrawn adoption that is repeated activates at once.
-        requested = [epoch for epoch in requested_epochs if epoch in stored and epoch not in retained]
-        for epoch in set(stored) - {*retained, *requested[:MAX_REQUESTED_SNAPSHOT_COUNT]}:
-            self.store.delete_snapshot(epoch)
-
-    def iterate_missing_blobs(self, root: bytes, reads_leaves: bool = False) -> Iterator[bytes]:
-        """Yield the digests that a download of a tree must fetch next. `reads_leaves` also finds corrupt ones."""
-        if (index_blob := self.store.read_blob(root)) is None:
-            yield root
-            return
-        has_leaves, digests = parse_index_blob(index_blob)
-        for digest in digests:
-            if not has_leaves:
-                yield from self.iterate_missing_blobs(digest, reads_leaves)
-            elif self.store.read_blob(digest) is None if reads_leaves else not self.store.has_blob(digest):
-                yield digest
-
-    def delete_loose_tree(self, root: bytes) -> None:
-        """Delete the downloaded blobs of a tree. Children go first, so that an interrupted call can be repeated."""
-        if index_blob := self.store.read_blob(root):
-            has_leaves, digests = parse_index_blob(index_blob)
-            for digest in () if has_leaves else digests:
-                self.delete_loose_tree(digest)
-            self.store.delete_blobs([*digests, root])

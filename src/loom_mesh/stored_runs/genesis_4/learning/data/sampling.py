@@ -13,7 +13,6 @@ from loom_mesh.stored_runs.environment import DataError
 TokenArray: TypeAlias = NDArray[np.int64]
 Split: TypeAlias = Literal["training", "validation"]
 
-VALIDATION_SEQUENCE_COUNT = 128
 VALIDATION_PERCENT = 5
 MAX_VALIDATION_TOKEN_COUNT = 2**26
 MAX_SHIFT_DIVISOR = 16  # Shifts of up to a sixteenth of a window make a pass miss about 1% of the tokens.
@@ -75,10 +74,6 @@ class Dataset(ABC):
         rows = range(sum(task_sizes[:group_index]), sum(task_sizes[: group_index + 1]))
         indices = [first_index + permute_index(row, total_count, seed) for row in rows]
         return self.read_shuffled_rows(indices, b"%b/%d/%d" % (seed, first_index, group_index), sequence_length + 1)
-
-    def get_validation_batch(self, sequence_count: int, sequence_length: int) -> TokenArray:
-        """Return the first `sequence_count` rows of a fixed list of held-out sequences."""
-        return self._sample_split("validation", b"", sequence_count, sequence_length)
 
     def _sample_split(self, split: Split, seed: bytes, sequence_count: int, sequence_length: int) -> TokenArray:
         _check_batch_shape(sequence_count, sequence_length)
