@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import ApiError
 from loom_mesh.api.remote_node import RemoteNode
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 
 
 def test_client_returns_verified_weights_and_credits(stored_chain, start_api):

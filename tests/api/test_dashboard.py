@@ -17,7 +17,7 @@ from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import Ban, Offence
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner

@@ -20,9 +20,9 @@ from loom_mesh.api.monitor import Monitor, limit_time_share
 from loom_mesh.api.status import NodeStatus, TrainingStatus
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.main import main
 from loom_mesh.cli.migration.settings import derive_genesis
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.network.messages import LossReport

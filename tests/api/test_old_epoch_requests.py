@@ -13,7 +13,7 @@ from loom_mesh.api import http_client, restoration
 from loom_mesh.api.history import NodeReader, RetiredRunView, create_node_history
 from loom_mesh.audit import checkpoint_builder
 from loom_mesh.audit.summaries import summarize_entry
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.sync.history import repair as sync_history

@@ -9,10 +9,10 @@ from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import Aggregate, Certificate, Identity, Kind, Topic, build_possession_message, hash_block
 from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.main import main
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
+from loom_mesh.errors import ChainError
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import pytest
 
 from loom_mesh.audit.ledger import iterate_ledger
 from loom_mesh.audit.verify import Verification, replay_update, verify_chain
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataError
 
 

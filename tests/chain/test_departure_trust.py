@@ -8,7 +8,7 @@ import pytest
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.assignment import LAG_EPOCHS
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 
 
 def test_departures_of_one_block_do_not_raise_a_hostile_tenth_over_a_third(create_chain):

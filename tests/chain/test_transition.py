@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Kind, LedgerEntry, Topic
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 
 
 def test_entry_needs_exactly_a_quorum(chain):

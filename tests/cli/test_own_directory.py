@@ -11,11 +11,11 @@ import pytest
 from loom_mesh.cli import sources
 from loom_mesh.cli.files import write_json
 from loom_mesh.consensus.vote_log import VoteLog
+from loom_mesh.errors import MissingRecordError
 from loom_mesh.node import first_start
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import use_vote_log
 from loom_mesh.node.key_file import create_key_file
-from loom_mesh.storage.archive import MissingRecordError
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 
 

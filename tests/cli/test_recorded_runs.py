@@ -45,6 +45,7 @@ def assert_same_export(expected_directory="export"):
 
 
 @ALL_RUNS
+@pytest.mark.slow
 def test_verify_prints_the_result_of_the_release(options, run_loom):
     lines = read_output(run_loom, f"verify node0 --workers 1 {options}").splitlines()
     assert lines[:4] == Path("verify.txt").read_text().splitlines()[:4]
@@ -69,6 +70,7 @@ def test_latest_update_replays(options, run_loom):
 
 
 @ONE_RUN
+@pytest.mark.slow
 def test_predecessor_opens_in_the_directory_of_its_successor(options, run_loom):
     source = f"node0 --run-id {json.loads(Path('predecessor-export/certificate.json').read_bytes())['run_id']}"
     assert (
@@ -103,6 +105,7 @@ def test_altered_entry_fails_each_verification(options, run_loom, field):
 
 
 @ONE_RUN
+@pytest.mark.slow
 def test_node_of_this_release_serves_the_run(options, run_loom, create_stored_chain, start_api):
     with open_stored_run(DataDirectory(Path("node0"))) as reader:
         chain, run_id, state = create_stored_chain(), reader.header.run_id.hex(), reader.read_state(24)

@@ -15,7 +15,7 @@ from loom_mesh.api.views import CheckpointView, describe_credits, describe_overv
 from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.archive import Archive
 

@@ -5,7 +5,7 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.audit.ledger import add_late_credit
+from loom_mesh.api.history import NodeReader
 from loom_mesh.chain import credit
 from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining, Upgrade
@@ -60,7 +60,7 @@ def migrate_simulation(monkeypatch, old, is_finished=False, founder_count=6, lat
 
 def read_credit(host, owner):
     core = host.process.core
-    return add_late_credit(core.archive, core.tip.state).credits[owner.index]
+    return NodeReader(core).add_late_credit(core.tip.state).credits[owner.index]
 
 
 @pytest.mark.parametrize(("final_epoch", "outbound_only_fraction"), [(14, 0), (40, 0.5)])

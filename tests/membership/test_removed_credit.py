@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.audit.ledger import add_late_credit
+from loom_mesh.api.history import NodeReader
 from loom_mesh.chain import credit, registry
 from loom_mesh.chain.records import RemoveKey, hash_public_key
 from loom_mesh.chain.state import Ban
@@ -70,7 +70,7 @@ def test_removed_node_proves_its_tasks_without_getting_the_chain(monkeypatch, ev
     member, stored_epoch = simulation.hosts[0].process.core, owner.process.core.ledger.state.epoch
 
     def read_credit():
-        return get_credit(add_late_credit(member.archive, member.tip.state), key.public_key)
+        return get_credit(NodeReader(member).add_late_credit(member.tip.state), key.public_key)
 
     assert read_credit() < task_count
     assert simulation.run_until(lambda: read_credit() == task_count, 300)

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.sync.downloads import EntryDownload
 from loom_mesh.sync.entries import pack_entry, unpack_entry
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

@@ -8,7 +8,7 @@ import pytest
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
 from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import ChainComparison
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

@@ -15,7 +15,7 @@ from loom_mesh.api import views
 from loom_mesh.api.history import History
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
 from loom_mesh.api.restoration import list_missing_parts
-from loom_mesh.crypto.mountain_range import find_leaf
+from loom_mesh.crypto.mountain_range import read_leaf_path
 from loom_mesh.errors import ChainError, MissingRecordError
 from loom_mesh.stored_runs.interface import EntrySummary, LedgerPage, get_store
 
@@ -104,16 +104,13 @@ class ChainRoutes:
 
     def _read_history_path(self, epoch: int, end: ChainEnd) -> list[bytes]:
         """Return the inner nodes of the mountain range above the hash of `epoch`."""
-        nodes = []
 
         def read_node(digest: bytes) -> bytes:
             if (node := get_store(self._reader).read_blob(digest)) is None:
                 raise MissingRecordError(epoch, f"the node {digest.hex()} of its proof is missing or corrupt")
-            nodes.append(node)
             return node
 
-        find_leaf(end.history_peaks, end.epoch + 1, epoch, read_node)
-        return nodes
+        return read_leaf_path(end.history_peaks, end.epoch + 1, epoch, read_node)
 
     def _parse_epoch(self, text: str, end: ChainEnd) -> int:
         if text == "latest":

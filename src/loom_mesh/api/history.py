@@ -19,7 +19,7 @@ from loom_mesh.audit.checkpoint_builder import ArchiveCheckpointBuilder
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader, get_store

@@ -18,7 +18,7 @@ from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingS
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.messages import LossReport
 

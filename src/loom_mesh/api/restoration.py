@@ -9,8 +9,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from loom_mesh.chain.transition import ChainError
-from loom_mesh.errors import UnsupportedReadError
+from loom_mesh.errors import ChainError, UnsupportedReadError
 from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader, get_store
 
 # All requests together recompute old epochs for a burst, and then for this share of one thread's time.

@@ -16,8 +16,7 @@ from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError, TimeBudget
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
-from loom_mesh.errors import UnsupportedReadError
+from loom_mesh.errors import ChainError, UnsupportedReadError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.migration.successor import has_same_content
 from loom_mesh.network.interface import Address

@@ -6,10 +6,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from loom_mesh.audit.restore import restore_deltas
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.errors import ChainError, MissingBlobError
 from loom_mesh.learning.interface import Learner
-from loom_mesh.storage.archive import Archive, MissingBlobError
+from loom_mesh.storage.archive import Archive
 
 
 class _OverlayArchive(Archive):

@@ -9,7 +9,7 @@ from loom_mesh.audit.light_client import LedgerSource, LightClient
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
 from loom_mesh.chain.records import AdoptWeights, LateProof, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import ProgressTracker
@@ -43,13 +43,6 @@ def iterate_ledger(
 
 def load_verified_state(source: ChainSource, epoch: int) -> ChainState:
     return LightClient(source).read_state(epoch)
-
-
-def add_late_credit(source: ChainSource, state: ChainState) -> ChainState:
-    """Verify and credit the proofs that `source` has received since the end of the run, if `state` is its last."""
-    if not state.is_finished:
-        return state
-    return source.rules.apply_late_proofs(state, source.read_late_proofs())[0]
 
 
 def iterate_checkpoints(

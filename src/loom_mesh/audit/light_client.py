@@ -5,10 +5,10 @@ from typing import NamedTuple, NoReturn, Protocol
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import Block, LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.mountain_range import find_leaf
-from loom_mesh.errors import ForkError
+from loom_mesh.errors import ChainError, ForkError
 from loom_mesh.stored_runs.progress import ProgressLog
 
 _PROGRESS_MESSAGE = (

@@ -7,8 +7,9 @@ from loom_mesh.chain.records import Block, Certificate, Kind, Record, Topic, bui
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Account, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
+from loom_mesh.errors import ChainError
 
 
 class CertifiedBlock(Record, frozen=True):

@@ -55,7 +55,7 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
-from loom_mesh.errors import ChainError as ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Checkpoint, Learner
 
 

@@ -11,7 +11,7 @@ from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.genesis import Genesis, Member
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
@@ -20,6 +20,7 @@ from loom_mesh.cli.options import add_checkpoint_option, parse_path
 from loom_mesh.cli.sources import open_any_source, open_stored_run, require_live_run, select_epoch
 from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.network.interface import Address
 from loom_mesh.node.data_directory import DataDirectory

@@ -6,7 +6,6 @@ import re
 import sys
 from typing import NamedTuple
 
-from loom_mesh.api.views import CreditView
 from loom_mesh.audit.run_readers import verify_block_hash
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.formatting import escape_text
@@ -18,6 +17,7 @@ from loom_mesh.cli.sources import (
 )
 from loom_mesh.learning.data.urls import is_url
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.stored_runs.interface import CreditView
 
 # A spreadsheet would evaluate a cell that starts here. In many locales, it splits cells at semicolons.
 _FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import ChangeTraining
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import StoredLocations, list_locations, pin_data_config
 from loom_mesh.learning.data.shard_format import MANIFEST_FILE_NAME

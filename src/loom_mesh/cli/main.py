@@ -111,7 +111,7 @@ def _dispatch_command(argv: Sequence[str]) -> int:
 
 
 def _report_error(command: str, error: Exception) -> int:
-    from loom_mesh.chain.transition import ChainError
+    from loom_mesh.errors import ChainError
 
     print(f"loom {command}: error: {describe_error(error)}", file=sys.stderr)
     return EXIT_MISMATCH if isinstance(error, ChainError) else EXIT_USAGE

@@ -9,16 +9,15 @@ from typing import Any
 from loom_mesh.api.remote_node import open_remote_run
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.run_readers import create_run_reader, get_genesis_type, verify_block_hash
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.downloaded_run import DownloadedStore, open_downloaded_run
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.resources import count_workers
+from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import is_local_store
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
-from loom_mesh.storage.archive import MissingBlobError, MissingRecordError
 from loom_mesh.storage.disk import CorruptStoreError
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.stored_runs.interface import RemoteSource, ReplayOptions, RunReader, TrustedCheckpoint

@@ -7,7 +7,6 @@ import time
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME
 from loom_mesh.audit.export_files import check_export_files
 from loom_mesh.audit.run_readers import verify_block_hash, verify_certified_hashes
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
@@ -18,6 +17,7 @@ from loom_mesh.cli.sources import (
     select_epoch,
     select_replay_workers,
 )
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.tokenizer import TokenizerDefinition

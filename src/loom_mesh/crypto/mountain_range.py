@@ -31,5 +31,19 @@ def find_leaf(peaks: tuple[bytes, ...], leaf_count: int, leaf_index: int, read_b
     return digest
 
 
+def read_leaf_path(
+    peaks: tuple[bytes, ...], leaf_count: int, leaf_index: int, read_blob: Callable[[bytes], bytes]
+) -> list[bytes]:
+    """Return the inner nodes from a peak down to the leaf."""
+    nodes = []
+
+    def read_node(digest: bytes) -> bytes:
+        nodes.append(read_blob(digest))
+        return nodes[-1]
+
+    find_leaf(peaks, leaf_count, leaf_index, read_node)
+    return nodes
+
+
 def hash_peaks(peaks: tuple[bytes, ...]) -> bytes:
     return hash_values("peaks", peaks)

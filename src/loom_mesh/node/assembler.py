@@ -21,8 +21,9 @@ from loom_mesh.chain.records import (
     list_part_digests,
 )
 from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, has_leader
-from loom_mesh.chain.transition import ChainError, hash_body, hash_manifest
+from loom_mesh.chain.transition import hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.errors import ChainError
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint

@@ -18,8 +18,9 @@ from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.admission import Ticket
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint

@@ -9,8 +9,8 @@ from loom_mesh.audit.auditor import Auditor
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import Certificate, Profile
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.consensus.service import ConsensusService
+from loom_mesh.errors import ChainError
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.membership.machine import Membership, WriteMembershipLog

@@ -18,7 +18,7 @@ from loom_mesh.api.status import MAX_IDLE_EPOCH_COUNT
 from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
 from loom_mesh.chain.state import Assignment
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.exchange.service import MAX_TASK_GROWTH
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, Residual, TaskCancelledError, Update

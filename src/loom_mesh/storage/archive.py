@@ -14,11 +14,10 @@ from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import AdoptWeights, Block, LateProof, LedgerEntry, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption, list_prepared_epochs
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
-from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf
-from loom_mesh.errors import MissingBlobError as MissingBlobError
-from loom_mesh.errors import MissingRecordError as MissingRecordError
+from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf, read_leaf_path
+from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.interface import Store
@@ -146,14 +145,8 @@ class Archive:
 
     def read_history_path(self, epoch: int, state: ChainState | None = None) -> list[bytes]:
         """Return the inner nodes above `epoch` in the mountain range of `state`, by default the latest."""
-        state, nodes = state or self.read_state(self.read_latest_epoch()), []
-
-        def read_node(digest: bytes) -> bytes:
-            nodes.append(self.read_blob(epoch, digest))
-            return nodes[-1]
-
-        find_leaf(state.history_peaks, state.epoch + 1, epoch, read_node)
-        return nodes
+        state = state or self.read_state(self.read_latest_epoch())
+        return read_leaf_path(state.history_peaks, state.epoch + 1, epoch, functools.partial(self.read_blob, epoch))
 
     def read_parent_state(self, block: Block) -> ChainState:
         return decode_parent_state(block, self.read_state(block.epoch - 1).encode_fields())

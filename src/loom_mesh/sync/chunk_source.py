@@ -7,9 +7,9 @@ import msgspec
 
 from loom_mesh.chain.light_client import CertifiedBlock
 from loom_mesh.chain.state import STATE_CHUNK_BYTES
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, split_chunks
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.errors import ChainError
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import Archive, read_required_blob, read_state_record
 from loom_mesh.sync.compression import compress_blob

@@ -7,8 +7,9 @@ from typing import TypeVar
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.errors import ChainError
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.sync.compression import decompress_blob

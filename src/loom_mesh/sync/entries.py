@@ -20,7 +20,8 @@ from loom_mesh.chain.records import (
     hash_block,
 )
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules, hash_body, hash_manifest
+from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
+from loom_mesh.errors import ChainError
 
 
 class _PackedEntry(Record, frozen=True):

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from loom_mesh.chain.records import LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive

@@ -3,7 +3,7 @@
 import functools
 import math
 
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import Archive

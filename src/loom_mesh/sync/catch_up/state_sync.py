@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
 from loom_mesh.chain.records import MAX_BITMAP_BYTES, Block, Certificate, hash_block
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.storage.archive import Archive, decode_value
 from loom_mesh.sync.downloads import Channel

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import AdoptWeights, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox, StorageFailed
 from loom_mesh.storage.archive import Archive

@@ -11,11 +11,11 @@ import msgspec
 from loom_mesh.audit.run_readers import open_identified_run
 from loom_mesh.chain.records import Digest
 from loom_mesh.chain.state import STATE_CHUNK_BYTES
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks, split_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES, hash_bytes
 from loom_mesh.crypto.mountain_range import append_leaf, hash_peaks
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
+from loom_mesh.errors import ChainError
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.interface import Store

@@ -13,7 +13,7 @@ from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import ChainComparison

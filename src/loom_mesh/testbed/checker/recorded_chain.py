@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError, ChainRules
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.errors import ChainError
 from loom_mesh.testbed.checker.history import EntryFetched, Finalized, History
 
 

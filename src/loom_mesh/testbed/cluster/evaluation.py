@@ -12,7 +12,7 @@ from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.verify import verify_chain
-from loom_mesh.chain.transition import ChainError
+from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.bigram import compute_bigram_loss
 from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.testbed.checker.history import ChainEvaluated

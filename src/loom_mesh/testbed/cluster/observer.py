@@ -13,8 +13,8 @@ from loom_mesh.api.views import CheckpointView
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import LedgerEntry, hash_block, list_part_digests
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.transition import ChainError
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.errors import ChainError
 from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor

@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from loom_mesh.crypto.blob_tree import read_chunks
-from loom_mesh.crypto.mountain_range import find_leaf
+from loom_mesh.crypto.mountain_range import read_leaf_path
 from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
 from loom_mesh.storage.interface import Store
 from loom_mesh.stored_runs.genesis_4.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
@@ -89,14 +89,8 @@ class Archive:
 
     def read_history_path(self, epoch: int, state: ChainState | None = None) -> list[bytes]:
         """Return the inner nodes above `epoch` in the mountain range of `state`, by default the latest."""
-        state, nodes = state or self.read_state(self.read_latest_epoch()), []
-
-        def read_node(digest: bytes) -> bytes:
-            nodes.append(self.read_blob(epoch, digest))
-            return nodes[-1]
-
-        find_leaf(state.history_peaks, state.epoch + 1, epoch, read_node)
-        return nodes
+        state = state or self.read_state(self.read_latest_epoch())
+        return read_leaf_path(state.history_peaks, state.epoch + 1, epoch, functools.partial(self.read_blob, epoch))
 
     def read_parent_state(self, block: Block) -> ChainState:
         return decode_parent_state(block, self.read_state(block.epoch - 1).encode_fields())
