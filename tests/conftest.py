@@ -22,6 +22,7 @@ from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_roo
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.credit import build_receipt_message, derive_period_secret, get_period_topic
 from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.parts import ABSENT_LEAF, build_result
 from loom_mesh.chain.records import (
     Aggregate,
     Block,
@@ -32,18 +33,25 @@ from loom_mesh.chain.records import (
     SliceEntry,
     Topic,
     hash_block,
+    hash_merge_input,
 )
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
+from loom_mesh.crypto.merkle import build_merkle_tree
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.archive import Archive
+
+
+def list_sketch_leaves(updates, groups):
+    results = (build_result(item.slices, 1 << group, create_commitment(item)) for group, item in enumerate(updates))
+    return [hash_merge_input(item.statement) if group in groups else ABSENT_LEAF for group, item in enumerate(results)]
 
 
 class StoredChain:
@@ -128,8 +136,10 @@ class StoredChain:
                 commitments = tuple(
                     (group, create_commitment(updates[group])) for group in groups if group == slice_index
                 )
+                input_root = build_merkle_tree(list_sketch_leaves(updates, groups))[0] if topology.row_count else b""
+                contributor_bitmap = encode_mask(build_mask(groups))
                 manifest.append(
-                    SliceEntry(slice_index, hash_bytes(payload), encode_mask(build_mask(groups)), commitments)
+                    SliceEntry(slice_index, hash_bytes(payload), contributor_bitmap, commitments, input_root)
                 )
         checkpoint = apply_manifest(self.learner, self.tip, manifest, payloads)
         weights_root = weights_root or compute_weights_root(self.learner, checkpoint, self.genesis.plan.chunk_bytes)

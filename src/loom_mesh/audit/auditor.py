@@ -1,4 +1,4 @@
-"""Works through the audit cases that the chain assigns to this node, one at a time.
+"""Works through the cases of updates that the chain assigns to this node, one at a time.
 
 They run at low priority, unless cases queue up or earlier auditors have missed their deadline.
 """
@@ -6,7 +6,8 @@ They run at low priority, unless cases queue up or earlier auditors have missed 
 from msgspec.structs import replace
 
 from loom_mesh.audit.replay import replay_case
-from loom_mesh.chain.records import Forgery, Mismatch, Operation, Verdict, list_merged_groups
+from loom_mesh.chain.audit_cases import is_refuted_by_alarm
+from loom_mesh.chain.records import Forgery, Mismatch, Operation, Topic, Verdict, list_merged_groups
 from loom_mesh.chain.result_proofs import lacks_commitment
 from loom_mesh.chain.state import AuditCase
 from loom_mesh.errors import ChainError
@@ -22,10 +23,10 @@ RETRY_EPOCHS = 4  # After the first failure to replay a case. Each further one d
 class Auditor:
     def __init__(self, outbox: Outbox, local: LocalState, learner: Learner, archive: Archive) -> None:
         self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
-        # All by epoch and group.
+        self._attestations: list[Forgery] = []
+        # Both by epoch and group.
         self._verdicts: dict[tuple[int, int], Verdict] = {}
         self._retries: dict[tuple[int, int], tuple[int, int]] = {}  # The epoch of the next attempt, and the next delay.
-        self._attestations: dict[tuple[int, int], Forgery] = {}
         self._is_running = self._is_stopped = self._is_late = False
 
     def stop(self) -> None:
@@ -34,27 +35,27 @@ class Auditor:
     def handle_finalization(self, local: LocalState, attestations: list[Forgery]) -> list[Operation]:
         """Return the verdicts, evidence and missing commitments to submit. `attestations` are the previous epoch's."""
         self._local, audits = local, local.state.audits
-        cases = (*audits.alarms, *audits.pending)
-        first_unsampled_epoch = local.state.epoch - 1 - local.config.audit_run_epochs
-        self._attestations |= {
-            (item.attestation.topic.epoch, item.attestation.topic.group): item for item in attestations
-        }
-        self._attestations = {
-            (epoch, group): item
-            for (epoch, group), item in self._attestations.items()
-            if epoch >= first_unsampled_epoch or any(group == case.group and epoch in case.epochs for case in cases)
-        }
-        keys = {(case.epoch, case.group) for case in audits.pending}
+        by_result = {(item.attestation.topic, item.statement): item for item in (*self._attestations, *attestations)}
+        self._attestations = [item for (topic, _), item in by_result.items() if self._can_be_refuted(topic)]
+        keys = {(case.epoch, case.group) for case in audits.pending if not case.merge_role}
         self._verdicts = {key: verdict for key, verdict in self._verdicts.items() if key in keys}
         self._retries = {key: retry for key, retry in self._retries.items() if key in keys}
         self._start_next_case()
-        evidence = (self._attestations.get((case.epoch, case.group)) for case in audits.alarms)
-        topics = ((item, item.attestation.topic) for item in attestations)
+        evidence = (item for case in audits.alarms for item in self._attestations if is_refuted_by_alarm(item, case))
+        topics = ((item, item.attestation.topic) for item in attestations if not item.attestation.topic.index)
         commitments = (item for item, topic in topics if lacks_commitment(local.state, topic.epoch, topic.group))
-        return [*self._verdicts.values(), *filter(None, evidence), *commitments]
+        return [*self._verdicts.values(), *evidence, *commitments]
+
+    def _can_be_refuted(self, topic: Topic) -> bool:
+        state = self._local.state
+        is_unsampled = not topic.index and topic.epoch >= state.epoch - 1 - self._local.config.audit_run_epochs
+        return is_unsampled or any(
+            (case.merge_role, case.group) == (topic.index, topic.group) and topic.epoch in case.epochs
+            for case in (*state.audits.alarms, *state.audits.pending)
+        )
 
     def _list_own_cases(self) -> dict[tuple[int, int], AuditCase]:
-        pending = () if self._is_stopped else self._local.state.audits.pending
+        pending = (case for case in self._local.state.audits.pending if not (case.merge_role or self._is_stopped))
         return {(case.epoch, case.group): case for case in pending if self._local.node_id in case.auditors}
 
     def _replay_merged_updates(self, case: AuditCase, queue: JobQueue) -> Mismatch | None:

@@ -1,20 +1,29 @@
 """Replays the tasks of groups in order, and passes each group's residual on until its era ends."""
 
 import dataclasses
-import functools
-from collections.abc import Callable, Container, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Generic, TypeVar
 
-from loom_mesh.audit.merges import recompute_part
-from loom_mesh.chain.audit_cases import find_replay_start, list_merge_replay_epochs
+from loom_mesh.audit.sampled_merge import read_sketch_leaves
+from loom_mesh.chain.audit_cases import find_replay_start
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task, list_slice_digests
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Commitment, Forgery, Manifest, Mismatch, get_commitments
+from loom_mesh.chain.parts import build_result, restore_statement
+from loom_mesh.chain.records import (
+    Commitment,
+    Forgery,
+    Manifest,
+    Mismatch,
+    SketchOpening,
+    Verdict,
+    get_commitments,
+    hash_merge_input,
+)
 from loom_mesh.chain.result_proofs import verify_attested_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, ChainState
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
-from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.archive import Archive
 
 Result = TypeVar("Result")  # An update, or the future of one.
@@ -87,41 +96,44 @@ def _find_attested_commitment(archive: Archive, base: ChainState, epoch: int, gr
     return None
 
 
-def _has_other_slice(assignment: Assignment, manifest: Manifest, group: int, update: Update) -> bool:
-    """A captured group can attest the true commitment with a forged sketch. Gossip rounds store only averages."""
-    digests = list_slice_digests(update)
-    return not assignment.era.exchange.topology.row_count and any(
-        item.digest != digests[item.slice_index] for item in manifest if decode_mask(item.contributors) == 1 << group
-    )
+def _find_other_sketch(
+    assignment: Assignment,
+    manifest: Manifest,
+    group: int,
+    update: Update,
+    openings: Iterable[tuple[int, SketchOpening]],
+) -> bytes | None:
+    """A captured group can attest the true commitment with a forged sketch. Return the hash of such a statement.
+
+    A direct exchange stores the sketches. Gossip rounds store only averages, and `openings` name those of some merges.
+    """
+    topology = assignment.era.exchange.topology
+    if not topology.row_count:
+        entries = [item for item in manifest if decode_mask(item.contributors) == 1 << group]
+        digests = list_slice_digests(update)
+        is_forged = any(item.digest != digests[item.slice_index] for item in entries)
+        return hash_merge_input(restore_statement(entries)) if is_forged else None
+    expected = hash_merge_input(build_result(update.slices, 1 << group, create_commitment(update)).statement)
+    leaves = (read_sketch_leaves(topology, manifest, role, opening).get(group) for role, opening in openings)
+    return next((leaf for leaf in leaves if leaf not in (None, expected)), None)
 
 
-def _find_forged_merge(
-    archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
-) -> Mismatch | None:
-    """Any contributor or merger can have forged a slice of gossip rounds, so the result names no commitment."""
-    genesis, cursor, start_epoch = archive.rules.genesis, TipCursor(archive, learner), find_replay_start(case)
-    base = archive.read_state(get_base_epoch(genesis, case.first_epoch))
-    first = base.get_assignment(case.first_epoch)
-    needs_earlier_base = any(
-        find_sketch_start(first.epoch, *item) < start_epoch for item in enumerate(first.residual_start_epochs)
-    )
-    if needs_earlier_base:  # A juror that cannot confirm a mismatch would refute it.
-        return None
-    replayer = Replayer(genesis, cursor.read_tip, functools.partial(compute_next_update, learner, is_cancelled))
-    for epoch in list_merge_replay_epochs(case, first.era):
-        updates = dict(replayer.iterate_updates(epoch))
-        assignment = cursor.read_tip(get_base_epoch(genesis, epoch)).state.get_assignment(epoch)
-        manifest = archive.read_entry(epoch).manifest if epoch in case.epochs else ()
-        if any(recompute_part(learner, assignment, item, updates) is None for item in manifest):
-            return Mismatch(epoch, assignment.task_id, b"")
-    return None
+def _read_openings(archive: Archive, case: AuditCase) -> dict[int, list[tuple[int, SketchOpening]]]:
+    """Return the role and the unverified opening of each verdict on a merge, by the merge's epoch."""
+    openings: dict[int, list[tuple[int, SketchOpening]]] = defaultdict(list)
+    for epoch in range(case.first_epoch + 1, case.first_draw_epoch + 1):
+        for item in archive.read_entry(epoch).body:
+            if isinstance(item, Verdict) and item.opening:
+                openings[item.epoch].append((item.role, item.opening))
+    return openings
 
 
 def replay_case(
     archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
 ) -> Mismatch | None:
-    """Return the earliest update of `case`, or else slice, that fails replay. Raises ChainError for a missing base."""
+    """Return the earliest update of `case` that fails replay. Raises ChainError for a missing base or block."""
     genesis, cursor, residual = archive.rules.genesis, TipCursor(archive, learner), None
+    openings = _read_openings(archive, case)
     for epoch in range(find_replay_start(case), case.epoch + 1):
         state, checkpoint = cursor.read_tip(get_base_epoch(genesis, epoch))
         update = learner.compute_update(checkpoint, create_task(state, epoch, case.group, is_cancelled), residual)
@@ -130,8 +142,8 @@ def replay_case(
             continue
         group, manifest = case.group, archive.read_entry(epoch).manifest
         commitment = get_commitments(manifest).get(group) or _find_attested_commitment(archive, state, epoch, group)
-        if commitment and (
-            commitment != create_commitment(update) or _has_other_slice(assignment, manifest, group, update)
-        ):
+        if commitment and commitment != create_commitment(update):
             return Mismatch(epoch, assignment.task_id, commitment)
-    return _find_forged_merge(archive, learner, case, is_cancelled)
+        if statement_hash := _find_other_sketch(assignment, manifest, group, update, openings.get(epoch, ())):
+            return Mismatch(epoch, assignment.task_id, statement_hash)
+    return None

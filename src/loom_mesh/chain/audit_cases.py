@@ -1,14 +1,16 @@
 """The audit schedule on the chain: sampling, verdicts, juries and reassignment. Finalization never waits for it."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.assignment import select_candidates
 from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.config import MeshConfig
-from loom_mesh.chain.records import Mismatch, Verdict
+from loom_mesh.chain.records import Forgery, Kind, Mismatch, Verdict, hash_merge_input, hash_statement
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import Assignment, AuditCase, AuditState, ChainState, Era
+from loom_mesh.chain.state import Assignment, AuditCase, AuditState, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_sketch_start
 
@@ -18,7 +20,7 @@ MAX_PENDING_CASES = 32
 MAX_DRAW_COUNT = 3
 MIN_DEADLINE_EPOCHS = 32  # In short eras, the delay of a verdict would take much of the time for its replay.
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
-MAX_MERGE_TASK_COUNT = 256  # Further tasks that a case replays to recompute the slices of gossip rounds.
+MAX_PENDING_MERGE_COUNT = 8  # No merge is sampled beyond it, so that a high `audit_fraction` drops no other case.
 SAMPLING_RESOLUTION = 10**9
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
@@ -26,7 +28,7 @@ TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a 
 def record_verdict(audits: AuditState, verdict: Verdict) -> AuditState | None:
     """Count a verdict. Return None if its author owes none."""
     for index, case in enumerate(audits.pending):
-        if (case.epoch, case.group) == (verdict.epoch, verdict.group) and verdict.node_id in case.auditors:
+        if (case.epoch, case.role) == (verdict.epoch, verdict.role) and verdict.node_id in case.auditors:
             updated = replace(
                 case,
                 auditors=tuple(node_id for node_id in case.auditors if node_id != verdict.node_id),
@@ -52,6 +54,16 @@ def list_false_accusers(audits: AuditState) -> list[int]:
     ]
 
 
+def is_refuted_by_alarm(evidence: Forgery, alarm: AuditCase) -> bool:
+    """Return whether `evidence` concerns the result that the jury of `alarm` has found invalid."""
+    statement, topic, commitment = evidence.statement, evidence.attestation.topic, alarm.mismatches[0].commitment
+    return (
+        (topic.kind, topic.epoch, topic.index, topic.group) == (Kind.ATTEST, alarm.epoch, alarm.merge_role, alarm.group)
+        and commitment in filter(None, (statement.commitments, hash_merge_input(statement)))
+        and evidence.attestation.digest == hash_statement(statement)
+    )
+
+
 def _select_running_nodes(state: ChainState) -> set[int]:
     """The smallest registry cannot evict a node that has stopped."""
     return {node_id for node_id in state.registry if state.missed_heartbeats.get(node_id, 0) < EVICTION_MISS_COUNT}
@@ -62,7 +74,7 @@ def _order_auditors(case: AuditCase, state: ChainState, is_jury: bool) -> list[i
     registry = set(state.registry) if is_jury else _select_running_nodes(state)
     outsiders = sorted(set(candidates) - set(case.members))
     eligible = candidates if registry.isdisjoint(outsiders) else outsiders
-    order = list(shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.group))
+    order = list(shuffle_nodes(eligible, "auditors", state.beacon, case.epoch, case.role))
     if is_jury:
         return order
     if assignment := state.find_assignment(case.epoch):  # A node that joined during the era may lack the bases.
@@ -81,8 +93,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
     threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
     replay_epochs = 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS)
-    era = (state.find_assignment(case.epoch) or state.recent[-1].assignment).era
-    replay_epochs += 2 * era.group_count * len(list_merge_replay_epochs(case, era))
+    replay_epochs = max(replay_epochs, MIN_DEADLINE_EPOCHS * (not is_jury))
     return replace(
         case,
         auditors=auditors,
@@ -91,8 +102,9 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         valid_count=0,
         mismatches=(),
         accusers=_list_unexpired_accusers(case, state),
-        deadline_epoch=state.epoch + max(replay_epochs, MIN_DEADLINE_EPOCHS * (not is_jury)),
+        deadline_epoch=state.epoch + (MIN_DEADLINE_EPOCHS if case.merge_role else replay_epochs),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
+        first_draw_epoch=case.first_draw_epoch or state.epoch,
     )
 
 
@@ -104,7 +116,7 @@ def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> Au
         case = replace(case, auditors=auditors[: len(case.auditors)])
     if case.deadline_epoch - state.epoch >= 2 * config.era_epochs:  # A later expiry could precede the deadline.
         case = replace(case, accusers=_list_unexpired_accusers(case, state))
-    task_count = case.epoch + 1 - find_replay_start(case)
+    task_count = 0 if case.merge_role else case.epoch + 1 - find_replay_start(case)
     if state.recent[-1].assignment.has_task or state.epoch % (1 + task_count // TASKS_PER_IDLE_BLOCK) == 0:
         return case
     return replace(case, deadline_epoch=case.deadline_epoch + 1, accusers=_list_unexpired_accusers(case, state))
@@ -112,12 +124,6 @@ def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> Au
 
 def find_replay_start(case: AuditCase) -> int:
     return find_sketch_start(case.first_epoch, case.group, case.residual_start_epoch)
-
-
-def list_merge_replay_epochs(case: AuditCase, era: Era) -> range:
-    """Return the epochs in which `case` replays all groups. One group's cases cover every epoch, so only those do."""
-    epochs = range(find_replay_start(case), case.epoch + 1)[: MAX_MERGE_TASK_COUNT // era.group_count]
-    return epochs if case.group == 0 and era.exchange.topology.row_count and case.first_epoch in epochs else range(0)
 
 
 def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:
@@ -133,11 +139,12 @@ def list_audit_base_epochs(state: ChainState, config: MeshConfig) -> list[int]:
     """Return the first base of each pending case, and the oldest base of the runs that can still be sampled."""
     assignments = (*(merged.assignment for merged in state.recent[-1:]), *state.assignments)
     unsampled_runs = filter(None, (_list_runs(item, config) for item in assignments if config.audit_fraction))
-    cases = (*state.audits.pending, *(min(runs, key=find_replay_start) for runs in unsampled_runs))
+    cases = [case for case in state.audits.pending if not case.merge_role]
+    cases += (min(runs, key=find_replay_start) for runs in unsampled_runs)
     return sorted({max(0, find_replay_start(case) - config.pipeline_depth) for case in cases})
 
 
-def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
+def _sample_runs(state: ChainState, config: MeshConfig) -> list[AuditCase]:
     """Sample the runs that ended with the previous block, which was final before this beacon value was published."""
     assignment, following = state.find_assignment(state.epoch - 1), state.recent[-1].assignment
     if assignment is None:
@@ -152,10 +159,31 @@ def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
     return cases
 
 
+def _sample_merges(state: ChainState, config: MeshConfig) -> list[AuditCase]:
+    """Sample at most one merge of the previous block."""
+    merged = state.find_merged_epoch(state.epoch - 1)
+    if (
+        merged is None
+        or not (merged.assignment.mergers and merged.assignment.has_task)
+        or draw_integer(SAMPLING_RESOLUTION, "merge audit", state.beacon) >= config.audit_fraction * SAMPLING_RESOLUTION
+        or sum(bool(case.merge_role) for case in state.audits.pending) >= MAX_PENDING_MERGE_COUNT
+    ):
+        return []
+    assignment, epoch = merged.assignment, merged.assignment.epoch
+    merge = draw_integer(len(assignment.mergers), "audited merge", state.beacon)
+    group, role = assignment.mergers[merge], assignment.era.group_count + merge
+    return [AuditCase(epoch, epoch, group, epoch, assignment.groups[group], merge_role=role)]
+
+
+def _awaits_merge_verdicts(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
+    """All auditors of a run must compare its sketches with the same openings."""
+    return not case.merge_role and any(other.merge_role and other.epoch in case.epochs for other in cases)
+
+
 def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
     pending: list[AuditCase] = []
     alarms, passed_count, dropped_count = state.audits.alarms, state.audits.passed_count, state.audits.dropped_count
-    for case in (*state.audits.pending, *_sample_cases(state, config)):
+    for case in (*state.audits.pending, *_sample_merges(state, config), *_sample_runs(state, config)):
         confirmed = _list_confirmed_mismatches(case)
         if case.mismatches and not case.is_jury:
             pending.append(_draw_auditors(case, state, config, is_jury=True))
@@ -166,8 +194,11 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
             pending.append(_continue_case(case, state, config))
-        elif case.draw_count < MAX_DRAW_COUNT and len(pending) < MAX_PENDING_CASES:
-            pending.append(_draw_auditors(case, state, config, case.is_jury))
-        else:
+        elif case.draw_count >= MAX_DRAW_COUNT or len(pending) >= MAX_PENDING_CASES:
             dropped_count += 1
+        elif _awaits_merge_verdicts(case, pending):
+            pending.append(case)
+        else:  # Only a jury tells withheld inputs from silent auditors. Each new pair could be hostile and approve.
+            is_jury = case.is_jury or bool(case.merge_role and case.draw_count)
+            pending.append(_draw_auditors(case, state, config, is_jury))
     return AuditState(tuple(pending), alarms, passed_count, dropped_count)

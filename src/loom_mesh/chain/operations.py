@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import WITNESS_COUNT
-from loom_mesh.chain.audit_cases import JURY_SIZE, list_false_accusers, record_verdict
+from loom_mesh.chain.audit_cases import JURY_SIZE, is_refuted_by_alarm, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt
 from loom_mesh.chain.genesis import Genesis
@@ -35,10 +35,8 @@ from loom_mesh.chain.records import (
     RemoveKey,
     RevokeInvitation,
     Steering,
-    Topic,
     Upgrade,
     Verdict,
-    hash_statement,
 )
 from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.chain.result_proofs import add_attested_commitment, remove_proved_tasks
@@ -229,9 +227,7 @@ class StateEditor:
             return True
         attestation, mask = evidence.attestation, decode_mask(evidence.attestation.aggregate.signers)
         return any(
-            attestation.topic == Topic(Kind.ATTEST, case.epoch, 0, case.group)
-            and evidence.statement.commitments == case.mismatches[0].commitment
-            and attestation.digest == hash_statement(evidence.statement)
+            is_refuted_by_alarm(evidence, case)
             and self._verifier.verify_certificate(bind_task(attestation, case.mismatches[0].task_id), case.members, 1)
             and self._registry.ban_nodes(select_members(mask, case.members), "forgery")
             for case in self._audits.alarms

@@ -26,6 +26,7 @@ RUN_PREFIX_BYTES = 8
 MAX_PERIOD_EPOCHS = 40
 MAX_TALLY_LENGTH = 24
 MAX_STEERING_KEY_COUNT = 7
+MAX_MERGE_INPUT_COUNT = 16
 
 Index: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
 Digest: TypeAlias = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -42,6 +43,7 @@ Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_BITMAP_BYTES)]
 Commitment: TypeAlias = Annotated[
     bytes, Meta(max_length=COMMITMENT_BYTES)
 ]  # Identifies one group's update in one epoch.
+ShortDigest: TypeAlias = Annotated[bytes, Meta(max_length=PROOF_NODE_BYTES)]
 RecoveryNonce: TypeAlias = Annotated[bytes, Meta(max_length=RECOVERY_NONCE_BYTES)]
 NodeAddress: TypeAlias = tuple[Annotated[str, Meta(max_length=45)], Annotated[int, Meta(gt=0, lt=2**16)]]
 
@@ -105,6 +107,7 @@ class Statement(Record, frozen=True):
     output_root: OptionalDigest
     contributors: Bitmap  # Groups whose sketches the output averages.
     commitments: Annotated[bytes, Meta(max_length=256 * COMMITMENT_BYTES)]  # Those of some contributors, concatenated.
+    input_root: ShortDigest = b""  # Of a merge: the Merkle root over the statements of its inputs.
 
 
 class SliceEntry(Record, frozen=True):
@@ -114,6 +117,7 @@ class SliceEntry(Record, frozen=True):
     digest: Digest
     contributors: Bitmap
     commitments: tuple[tuple[Index, Commitment], ...]  # Each with its group.
+    input_root: ShortDigest = b""  # See `Statement`.
 
 
 Manifest: TypeAlias = tuple[SliceEntry, ...]
@@ -231,23 +235,32 @@ class FalseResult(Record, frozen=True, tag=5):
 
 
 class Mismatch(Record, frozen=True):
-    """A merged update that does not replay to its commitment."""
+    """An update or a merge that fails replay."""
 
     epoch: Index
     task_id: Digest
-    commitment: Commitment
+    commitment: ShortDigest  # The update's, or the false statement's `hash_merge_input`. Empty if nobody is identified.
+
+
+class SketchOpening(Record, frozen=True):
+    """The sketches that a first-round merge has named. It is verified against the `input_root` in the manifest."""
+
+    leaves: Annotated[bytes, Meta(max_length=MAX_MERGE_INPUT_COUNT * PROOF_NODE_BYTES)]  # Concatenated.
+    statement: Statement | None = None  # With two rounds: the merge's own, and its proof as an input of the second.
+    proof: Annotated[bytes, Meta(max_length=MAX_MERGE_INPUT_COUNT * PROOF_NODE_BYTES)] = b""
 
 
 class Verdict(Record, frozen=True, tag=6):
     node_id: Index
     epoch: Index
-    group: Index
+    role: Index  # See `AuditCase.role`.
     mismatch: Mismatch | None  # The earliest one of the case.
     signature: Signature
+    opening: SketchOpening | None = None  # Of a valid merge. The audits of its contributors read it from the ledger.
 
 
 class Forgery(Record, frozen=True, tag=7):
-    """The attestation of a training result. It bans its signers if a jury has found that result invalid.
+    """The attestation of a result. It bans its signers if a jury has found that result invalid.
 
     It also supplies a commitment that the manifest of a recent block lacks.
     """
@@ -411,3 +424,8 @@ def list_merged_groups(manifest: Manifest) -> tuple[int, ...]:
 
 def hash_statement(statement: Statement) -> bytes:
     return hash_values("statement", statement)
+
+
+def hash_merge_input(statement: Statement) -> bytes:
+    """Return the leaf that stands for `statement` below an `input_root`."""
+    return hash_statement(statement)[:PROOF_NODE_BYTES]

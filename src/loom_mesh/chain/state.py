@@ -238,7 +238,7 @@ class CreditPeriod(Record, frozen=True):
 
 
 class AuditCase(Record, frozen=True):
-    """The merged updates of one group from `first_epoch` to `epoch`. An alarm covers only its `mismatches[0]`."""
+    """One group's updates from `first_epoch` to `epoch`, or one merge. An alarm covers only its `mismatches[0]`."""
 
     first_epoch: int
     epoch: int
@@ -253,6 +253,12 @@ class AuditCase(Record, frozen=True):
     accusers: tuple[int, ...] = ()  # The authors of such verdicts, in all draws.
     deadline_epoch: int = 0
     draw_count: int = 0
+    first_draw_epoch: int = 0  # The blocks up to it hold the verdicts on all sampled merges of `epochs`.
+    merge_role: int = 0  # In the era's topology; 0 in a case of updates.
+
+    @property
+    def role(self) -> int:
+        return self.merge_role or self.group
 
     @property
     def epochs(self) -> range:

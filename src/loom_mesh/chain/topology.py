@@ -66,6 +66,11 @@ class Topology(Record, frozen=True):
             return range(merge, sketch_count, first_round_count)
         return range(sketch_count + merge % self.slice_count, sketch_count + first_round_count, self.slice_count)
 
+    def build_group_mask(self, output: int) -> int:
+        """Return the groups whose sketches `output` can contain."""
+        role = self.get_role(output)
+        return 1 << role if role < self.group_count else sum(map(self.build_group_mask, self.list_inputs(role)))
+
     def get_consumer(self, output: int) -> int:
         """Return the merge that averages `output`, which must not be part of the delta."""
         first_round_count = self.row_count * self.slice_count

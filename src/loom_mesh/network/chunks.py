@@ -8,6 +8,7 @@ from msgspec import Meta
 from loom_mesh.chain.records import Index, OptionalDigest, Record
 
 FIRST_EXCHANGE_STREAM = 8  # Lower streams belong to catch-up.
+MERGE_INPUT_STREAM = 2**16 - 1  # For audits. It is above all streams of the exchange.
 MAX_LEASE_LENGTH = 16
 
 

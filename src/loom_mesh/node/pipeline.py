@@ -7,7 +7,7 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import BlockContent
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.consensus.effects import SubmitOperation, ViewEntered, WriteVoteLog
-from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress
+from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStarted
 from loom_mesh.membership.machine import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
@@ -30,6 +30,7 @@ class Pipeline:
         effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
         effects.subscribe(BodyDue, self._provide_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
+        effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
         effects.subscribe(WriteVoteLog, self._write_vote_log)
         effects.subscribe(ViewEntered, lambda effect: self._membership.handle_view(effect.view))
         effects.subscribe(SubmitOperation, lambda effect: self._membership.submit_operations([effect.operation]))
@@ -50,8 +51,9 @@ class Pipeline:
     def _submit_operations(self) -> None:
         services = self._services
         previous = self._exchange.epochs.get(services.tip.state.epoch - 1)
-        attestations = previous.list_training_attestations() if previous else []
+        attestations = previous.list_attestations() if previous else []
         operations = services.auditor.handle_finalization(services.local, attestations)
+        operations += services.merge_auditor.handle_finalization(services.local)
         operations += self._late_credit.select_proofs()
         self._membership.submit_operations(operations + self._exchange.list_evidence())
 

@@ -2,7 +2,7 @@
 
 from loom_mesh.chain.records import Certificate
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, ChunkAction, ChunkRequest
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, ChunkAction, ChunkRequest
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     Acknowledgement,
@@ -98,7 +98,9 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
         sync.backpressure.handle_slowdown_request(services.local.state, node_id)
 
     sync, exchange = services.sync, create_receiver(senders.match_account, handle_exchange_message)
+    merge_auditor = create_receiver(senders.match_account, services.merge_auditor.handle_message)
     router.add_route(ResultVote, None, exchange)
+    router.add_route(ChunkMessage, _get_transfer_account, merge_auditor, condition=_is_merge_input)
     router.add_route(ChunkMessage, _get_transfer_account, exchange, condition=_is_exchange_chunk)
     router.add_route(ChunkMessage, _get_transfer_account, create_receiver(senders.match_any, handle_sync_message))
     router.add_route(
@@ -112,8 +114,12 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
     router.add_route(SlowdownRequest, None, create_receiver(senders.match_account, handle_slowdown_request))
 
 
+def _is_merge_input(message: ChunkMessage) -> bool:
+    return message.key.stream == MERGE_INPUT_STREAM
+
+
 def _is_exchange_chunk(message: ChunkMessage) -> bool:
-    return message.key.stream >= FIRST_EXCHANGE_STREAM
+    return message.key.stream >= FIRST_EXCHANGE_STREAM and not _is_merge_input(message)
 
 
 def _get_transfer_account(

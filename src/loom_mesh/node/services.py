@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from loom_mesh.api.loss_baseline import LossSurvey
 from loom_mesh.audit.auditor import Auditor
+from loom_mesh.audit.merge_auditor import MergeAuditor
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import Certificate, Profile
@@ -79,6 +80,7 @@ class Services:
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)
         self.auditor = Auditor(outbox, local, learner, archive)
+        self.merge_auditor = MergeAuditor(outbox, transport, local, learner, archive, self.exchange.rank_peers)
         self.reporter = StatusReporter(outbox, local, transport, settings, ledger, self.votes, self.sync.weights)
         for epoch in membership_log.results:
             self.reporter.record_task(epoch, None)

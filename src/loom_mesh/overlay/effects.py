@@ -27,10 +27,11 @@ class JobQueue(Enum):
     DATA = "data"  # Downloads of training data ahead of its use.
     AUDIT = "audit"  # At low priority.
     LATE_AUDIT = "late-audit"  # At the priority of training.
+    MERGE_AUDIT = "merge-audit"  # Short jobs, which must not wait for a replay.
 
     @property
     def is_audit(self) -> bool:
-        return self in (JobQueue.AUDIT, JobQueue.LATE_AUDIT)
+        return self in (JobQueue.AUDIT, JobQueue.LATE_AUDIT, JobQueue.MERGE_AUDIT)
 
 
 class Effect:

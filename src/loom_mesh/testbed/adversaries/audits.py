@@ -34,7 +34,7 @@ class ApproveEveryUpdate(OperationSender, StallAudits):
         for case in self.context.state.audits.pending:
             if node_id in case.auditors:
                 mismatch = None if self.verdict_is_valid else self._frame_update(case)
-                yield self.context.sign_operation(Verdict(node_id, case.epoch, case.group, mismatch, b""))
+                yield self.context.sign_operation(Verdict(node_id, case.epoch, case.role, mismatch, b""))
 
     def _frame_update(self, case: AuditCase) -> Mismatch:
         """Name the real task and commitment, so that a jury of liars could ban the signers."""

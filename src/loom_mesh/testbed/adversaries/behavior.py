@@ -43,6 +43,10 @@ class Behavior:
     def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
         return update
 
+    def alter_committed_sketch(self, settings: EpochSettings, slices: Sequence[bytes]) -> Sequence[bytes]:
+        """Called on the event loop. The update's commitment still covers `slices`."""
+        return slices
+
     def handle_submitted_update(self, exchange: EpochExchange, group: int, update: Update) -> None:
         """Called on the event loop, after the node has passed `update` to `exchange`."""
 

@@ -50,6 +50,8 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "delay_data": consensus.DelayData,
     "fill_block_bodies": traffic.FillBlockBodies,
     "request_slowdown": traffic.RequestSlowdown,
+    "forge_merge_and_withhold": sketches.ForgeMergeAndWithhold,
+    "forge_under_true_commitment": sketches.ForgeUnderTrueCommitment,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
 # Campaigns draw from these, so a change of the list would give every recorded seed another scenario.

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from loom_mesh.chain.records import Body, Equivocation, FalseResult
+from loom_mesh.chain.records import Body, Commitment, Equivocation, FalseResult
 from loom_mesh.exchange.epoch_exchange import BodyDue
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
@@ -47,6 +47,8 @@ class HostileCore(NodeCore):
         self.membership.select_body = self._alter_body  # type: ignore[method-assign]
         self._publish_honest_template = self.consensus.publish_template
         self.consensus.publish_template = self._publish_template  # type: ignore[method-assign]
+        self._submit_honest_sketch = self.exchange.submit_sketch
+        self.exchange.submit_sketch = self._alter_sketch  # type: ignore[method-assign]
         self._route_honest_effect = self.services.effects.route_effect
         self.services.effects.route_effect = self._route_effect  # type: ignore[method-assign]
         self.services.effects.subscribe(TaskFinished, self._handle_submitted_update)
@@ -79,6 +81,12 @@ class HostileCore(NodeCore):
         behaviors = self._list_active_behaviors(epoch)
         if all(type(item).rewrite_outbound is Behavior.rewrite_outbound for item in behaviors):
             self._publish_honest_template(epoch, body_digest)
+
+    def _alter_sketch(self, epoch: int, group: int, slices: Sequence[bytes], commitment: Commitment) -> None:
+        if assignment := self.tip.state.find_assignment(epoch):
+            for behavior in self._list_active_behaviors(epoch):
+                slices = behavior.alter_committed_sketch(assignment.settings, slices)
+        self._submit_honest_sketch(epoch, group, slices, commitment)
 
     def _alter_body(self, epoch: int) -> Body:
         body = self._select_honest_body(epoch)

@@ -9,13 +9,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.parts import build_result
 from loom_mesh.chain.records import hash_statement
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.exchange.epoch_exchange import EpochExchange
-from loom_mesh.exchange.parts import build_result
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Task, Update
 from loom_mesh.learning.slice_codec import decode_slice, encode_slice
+from loom_mesh.network.chunks import MERGE_INPUT_STREAM, Chunk
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Message
 from loom_mesh.testbed.adversaries.behavior import Behavior
 
 Coefficients: TypeAlias = NDArray[np.float32]
@@ -98,3 +101,23 @@ class ForgeMerge(ForgeSameDirection):
 
     def alter_merged_slice(self, settings: EpochSettings, payload: bytes) -> bytes:
         return self.forge_slice(settings, 0, [payload])
+
+
+class ForgeMergeAndWithhold(ForgeMerge):
+    """Also sends the inputs of its merges to no auditor."""
+
+    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
+        return [] if isinstance(message, Chunk) and message.key.stream == MERGE_INPUT_STREAM else [message]
+
+
+class ForgeUnderTrueCommitment(ForgeSameDirection):
+    """Attests the commitment of its honest update, with a forged sketch."""
+
+    def alter_update(self, base: Checkpoint, task: Task, update: Update) -> Update:
+        return update
+
+    def alter_committed_sketch(self, settings: EpochSettings, slices: Sequence[bytes]) -> Sequence[bytes]:
+        return [self.forge_slice(settings, index, [payload]) for index, payload in enumerate(slices)]
+
+    def handle_submitted_update(self, exchange: EpochExchange, group: int, update: Update) -> None:
+        """A vote for `update` would help the honest members to attest it."""

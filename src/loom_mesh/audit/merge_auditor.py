@@ -1,0 +1,157 @@
+"""This node's part in the audits of sampled merges. It serves their inputs as a merger, and fetches them as an auditor.
+
+An auditor that cannot get the named inputs gives no verdict, so the chain drops the case and raises an alarm.
+"""
+
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from loom_mesh.audit.merge_input_store import MergeInputStore, create_input_key
+from loom_mesh.audit.replay import get_base_epoch
+from loom_mesh.audit.sampled_merge import InputRequest, MergeInput, SampledMerge
+from loom_mesh.chain.parts import Slice, create_topic
+from loom_mesh.chain.records import Mismatch, Operation, SketchOpening, Verdict
+from loom_mesh.chain.state import AuditCase
+from loom_mesh.errors import ChainError
+from loom_mesh.learning.interface import Learner
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
+from loom_mesh.network.interface import Peer, Priority, Transport
+from loom_mesh.network.messages import ChunkMessage
+from loom_mesh.overlay.chunk_server import ChunkServer
+from loom_mesh.overlay.effects import JobQueue, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.storage.archive import Archive, decode_value
+
+MAX_INPUT_PROOF_BYTES = 70
+
+
+@dataclass
+class _Audit:
+    case: AuditCase
+    merge: SampledMerge | None = None  # Once its block is read.
+    keys: set[ChunkKey] = field(default_factory=set)  # Of its fetches.
+    verdict: Verdict | None = None
+
+
+class MergeAuditor:
+    def __init__(
+        self,
+        outbox: Outbox,
+        transport: Transport,
+        local: LocalState,
+        learner: Learner,
+        archive: Archive,
+        rank_peers: Callable[[Sequence[int]], list[int]],
+    ) -> None:
+        self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
+        self._rank_peers = rank_peers
+        self._store = MergeInputStore(outbox, archive)
+        account = TrafficAccount.SYNC  # Audits can wait for the bytes that the exchange leaves.
+        self._resolver = Resolver(outbox, transport, account, self._get_peer, local.timing)
+        self._server = ChunkServer(
+            outbox, transport, account, self._get_peer, self._read_chunk, lambda key: Priority.BULK
+        )
+        self._server.max_peer_bytes = local.plan.max_sync_bytes
+        self._audits: dict[tuple[int, int], _Audit] = {}  # By epoch and role.
+
+    def retain_inputs(self, epoch: int, inputs: Sequence[Slice | None]) -> None:
+        if self._local.config.audit_fraction:
+            self._store.add_merge(self._local.state, epoch, inputs)
+
+    def handle_message(self, sender: int, message: ChunkMessage) -> None:
+        if isinstance(message, ChunkRequest):
+            self._server.handle_request(sender, message)
+        elif isinstance(message, Chunk | ChunkStatus):
+            self._resolver.handle_message(sender, message)
+
+    def handle_finalization(self, local: LocalState) -> list[Operation]:
+        """Return the verdicts to submit."""
+        self._local, self._resolver.timing = local, local.timing
+        self._server.start_window()
+        pending = local.state.audits.pending
+        cases = {
+            (case.epoch, case.role): case for case in pending if case.merge_role and local.node_id in case.auditors
+        }
+        for case_key in [key for key in self._audits if key not in cases]:
+            for key in sorted(self._audits.pop(case_key).keys, key=lambda item: item.digest):
+                self._resolver.cancel_fetch(key)
+        for case_key, case in cases.items():
+            if audit := self._audits.get(case_key):
+                self._fetch_inputs(audit)  # The reachable holders may have changed.
+            else:
+                self._start_audit(case)
+        return [audit.verdict for audit in self._audits.values() if audit.verdict]
+
+    def _get_peer(self, node_id: int) -> Peer:
+        return self._local.get_peer(node_id)
+
+    def _read_chunk(self, node_id: int, key: ChunkKey) -> bytes | None:
+        cases = (case for case in self._local.state.audits.pending if case.merge_role and case.epoch == key.index)
+        return self._store.read_chunk(key) if any(node_id in case.auditors for case in cases) else None
+
+    def _start_audit(self, case: AuditCase) -> None:
+        audit = self._audits[case.epoch, case.role] = _Audit(case)
+        archive, state = self._archive, self._local.state
+
+        def read_merge() -> SampledMerge | ChainError:
+            try:
+                manifest = archive.read_entry(case.epoch).manifest
+                assignment = state.find_assignment(case.epoch) or archive.read_state(
+                    get_base_epoch(archive.rules.genesis, case.epoch)
+                ).get_assignment(case.epoch)
+            except ChainError as error:
+                return error
+            return SampledMerge(archive.rules.create_verifier(state), assignment, manifest, case.role)
+
+        def handle_result(result: SampledMerge | ChainError) -> None:
+            if self._audits.get((case.epoch, case.role)) is not audit:
+                return
+            if isinstance(result, ChainError):
+                self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=str(result))
+                del self._audits[case.epoch, case.role]  # The next block starts it again.
+            else:
+                audit.merge = result
+                self._continue_audit(audit, result)
+
+        self._outbox.submit_job(JobQueue.MERGE_AUDIT, read_merge, handle_result)
+
+    def _continue_audit(self, audit: _Audit, merge: SampledMerge) -> None:
+        node_id, case = self._local.node_id, audit.case
+        if node_id is None or merge.list_requests():
+            self._fetch_inputs(audit)
+            return
+
+        def handle_result(result: Mismatch | SketchOpening | None) -> None:
+            mismatch, opening = (result, None) if isinstance(result, Mismatch) else (None, result)
+            audit.verdict = self._local.sign_operation(Verdict(node_id, case.epoch, case.role, mismatch, b"", opening))
+
+        job = functools.partial(merge.recompute_result, self._learner)
+        self._outbox.submit_job(JobQueue.MERGE_AUDIT, job, handle_result)
+
+    def _fetch_inputs(self, audit: _Audit) -> None:
+        if (merge := audit.merge) is None:
+            return
+        assignment = merge.assignment
+        max_bytes = max(assignment.era.exchange.part_bytes) + MAX_INPUT_PROOF_BYTES
+        for request in merge.list_requests():
+            key = create_input_key(assignment.epoch, request.input_root, request.position)
+            accept = functools.partial(self._accept_input, audit, merge, request)
+            if (data := self._store.read_chunk(key)) and accept(-1, data):  # This node is one of the mergers.
+                return
+            holders = self._rank_peers(assignment.era.groups[create_topic(assignment, request.role).group])
+            audit.keys.add(key)
+            self._resolver.fetch_chunk(key, max_bytes, holders, accept, is_speculative=True)
+
+    def _accept_input(
+        self, audit: _Audit, merge: SampledMerge, request: InputRequest, sender: int, data: bytes
+    ) -> bool:
+        merge_input = decode_value(data, MergeInput)
+        if request not in merge.list_requests():
+            return True
+        if merge_input is None or not merge.add_input(request, merge_input):
+            return False
+        self._continue_audit(audit, merge)
+        return True

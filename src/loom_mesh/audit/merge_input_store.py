@@ -1,0 +1,60 @@
+"""Retains the inputs of this node's merges while an audit can need them.
+
+They are on disk too, because lost inputs raise an alarm, and all members of a group can restart at once.
+"""
+
+import itertools
+from collections.abc import Sequence
+
+import msgspec
+
+from loom_mesh.audit.sampled_merge import MergeInput
+from loom_mesh.chain.parts import Slice, list_input_leaves
+from loom_mesh.chain.records import Record
+from loom_mesh.chain.state import ChainState
+from loom_mesh.crypto.merkle import build_merkle_tree
+from loom_mesh.network.chunks import MERGE_INPUT_STREAM, ChunkKey
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.storage.archive import Archive
+
+
+class _RetainedMerge(Record, frozen=True):
+    epoch: int
+    chunks: dict[bytes, bytes]  # Each encoded `MergeInput`, by the digest of its chunk key.
+
+
+def create_input_key(epoch: int, input_root: bytes, position: int) -> ChunkKey:
+    return ChunkKey(MERGE_INPUT_STREAM, epoch, input_root + bytes([position]))
+
+
+def _get_record_key(slot: int) -> str:
+    return f"merge_inputs/{slot}"
+
+
+class MergeInputStore:
+    def __init__(self, outbox: Outbox, archive: Archive) -> None:
+        self._outbox = outbox
+        records = (archive.read_value(_get_record_key(slot), _RetainedMerge) for slot in itertools.count())
+        self._merges = dict(enumerate(filter(None, itertools.takewhile(bool, records))))  # By slot.
+
+    def add_merge(self, state: ChainState, epoch: int, inputs: Sequence[Slice | None]) -> None:
+        """Overwrite the first slot whose merge can no longer be sampled, and has no pending case."""
+        sampled_epochs = {case.epoch for case in state.audits.pending if case.merge_role}
+        self._merges = {
+            slot: item
+            for slot, item in self._merges.items()
+            if item.epoch >= state.epoch or item.epoch in sampled_epochs
+        }
+        input_root, proofs = build_merkle_tree(list_input_leaves(inputs))
+        chunks = {
+            create_input_key(epoch, input_root, position).digest: msgspec.msgpack.encode(MergeInput(item.part, proof))
+            for position, (item, proof) in enumerate(zip(inputs, proofs, strict=True))
+            if item
+        }
+        slot = next(itertools.filterfalse(self._merges.__contains__, itertools.count()))
+        self._merges[slot] = _RetainedMerge(epoch, chunks)
+        self._outbox.write_values({_get_record_key(slot): self._merges[slot]})
+
+    def read_chunk(self, key: ChunkKey) -> bytes | None:
+        chunks = (item.chunks.get(key.digest) for item in self._merges.values() if item.epoch == key.index)
+        return next(filter(None, chunks), None)

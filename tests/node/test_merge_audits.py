@@ -1,0 +1,118 @@
+"""Audits of gossip rounds in the simulator. A captured group consists of hostile nodes only."""
+
+import pytest
+
+from loom_mesh.audit.merge_input_store import MergeInputStore
+from loom_mesh.chain import audit_cases
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+GOSSIP = {
+    "group_count": 4,
+    "max_direct_group_count": 0,
+    "max_hostile_fraction": 0.05,
+    "era_epochs": 1000,
+    "audit_fraction": 1.0,
+}
+ATTACK_EPOCH = 6
+ROUNDS = pytest.mark.parametrize("max_fan_in", [4, 2], ids=["one round", "two rounds"])
+
+
+def create_simulation(mesh_settings, **settings):
+    return Simulation(create_small_config(GOSSIP | mesh_settings, node_count=24, **settings))
+
+
+def get_state(simulation):
+    return simulation.monitor.latest_state
+
+
+def capture_first_merger(simulation, behavior):
+    assignment = get_state(simulation).assignments[0]
+    members = assignment.era.groups[assignment.mergers[0]]
+    for node_id in members:
+        # Their verdicts could sway a jury, since they exceed the hostile bound.
+        adversary = AdversaryConfig((behavior, "stall_audits"), start_epoch=ATTACK_EPOCH)
+        simulation.replace_adversary(simulation.hosts[node_id], adversary)
+    return members
+
+
+def check_alarm_and_bans(simulation, members):
+    assert simulation.run_until(lambda: get_state(simulation).audits.alarms)
+    alarm = get_state(simulation).audits.alarms[0]
+    assert alarm.members == members and alarm.epoch >= ATTACK_EPOCH
+    assert simulation.run_until(lambda: get_state(simulation).banned)
+    banned = get_state(simulation).banned
+    assert set(banned) <= set(members) and {ban.offence for ban in banned.values()} == {"forgery"}
+    assert {violation.invariant for violation in simulation.monitor.records.violations} == {"invalid_merge"}
+    return alarm
+
+
+@ROUNDS
+def test_forged_merge_raises_an_alarm_and_bans_its_signers(max_fan_in):
+    simulation = create_simulation({"max_fan_in": max_fan_in})
+    assert check_alarm_and_bans(simulation, capture_first_merger(simulation, "forge_merge")).merge_role
+
+
+@ROUNDS
+def test_forged_sketch_under_the_true_commitment_raises_an_alarm_and_bans_its_signers(max_fan_in):
+    simulation = create_simulation({"max_fan_in": max_fan_in, "audit_run_epochs": 12})
+    members = capture_first_merger(simulation, "forge_under_true_commitment")
+    assert not check_alarm_and_bans(simulation, members).merge_role
+
+
+def test_withheld_inputs_raise_an_alarm_and_ban_nobody(monkeypatch):
+    monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 10)  # The case lasts four deadlines.
+    simulation = create_simulation({})
+    members = capture_first_merger(simulation, "forge_merge_and_withhold")
+    assert simulation.run_until(lambda: get_state(simulation).audits.dropped_count, 3000)
+    earlier_cases = simulation.monitor.chain[get_state(simulation).epoch - 1].state.audits.pending
+    assert {case.members for case in earlier_cases if case.draw_count == audit_cases.MAX_DRAW_COUNT} == {members}
+    assert get_state(simulation).banned == {}
+    honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
+    assert simulation.run_until(lambda: honest_core.get_status().dropped_audit_count)
+
+
+def finish_run(simulation):
+    assert simulation.run_until(lambda: get_state(simulation).is_finished, 3000)
+    state = get_state(simulation)
+    assert (state.audits.alarms, state.audits.dropped_count, state.banned) == ((), 0, {})
+    assert simulation.monitor.records.violations == []
+    cases = (case for item in simulation.monitor.chain.values() for case in item.state.audits.pending)
+    return {(case.epoch, case.is_jury) for case in cases if case.merge_role}
+
+
+@ROUNDS
+def test_churn_raises_no_alarm(max_fan_in):
+    settings = {"max_fan_in": max_fan_in, "era_epochs": 16, "final_epoch": 40}
+    simulation = create_simulation(settings, churn_per_hour=3.0, outbound_only_fraction=0.5, loss_fraction=0.01)
+    assert len(finish_run(simulation)) >= 20
+
+
+def test_jury_passes_a_merge_whose_auditor_is_silent():
+    simulation = create_simulation({"final_epoch": 6})
+    for host in simulation.hosts[:4]:
+        host.has_stalled_audits = True
+    assert simulation.run_until(lambda: any(case.is_jury for case in get_state(simulation).audits.pending))
+    for host in simulation.hosts[:4]:
+        host.has_stalled_audits = False
+    assert any(is_jury for _, is_jury in finish_run(simulation))
+
+
+def test_inputs_survive_a_restart_of_all_nodes():
+    simulation = create_simulation({"final_epoch": 10})
+    assert simulation.run_to_epoch(6)
+    assert any(case.merge_role for case in get_state(simulation).audits.pending)
+    for host in simulation.hosts:
+        simulation.stop_process(host)
+    for host in simulation.hosts:
+        simulation.start_process(host)
+    assert (5, False) in finish_run(simulation)
+
+
+def test_retained_inputs_do_not_accumulate():
+    simulation = create_simulation({"audit_fraction": 0.01})
+    assert simulation.run_to_epoch(20)
+    cores = (host.process.core for host in simulation.hosts)
+    slot_count = max(len(MergeInputStore(core.outbox, core.archive)._merges) for core in cores)
+    assert 1 <= slot_count <= get_state(simulation).audits.passed_count + 5  # The pipeline and two finalized epochs.
