@@ -7,4 +7,4 @@
 **Fix.** `loom migrate` subtracts them. The old `final_epoch` cannot replace the count, since steering may set it below the current epoch.
 Pauses under protocol 1 still count, as they did in that run's learning rate schedule.
 
-**Test.** `test_blocks_after_the_last_task_are_no_trained_epochs` in `tests/cli/test_protocol_1_run.py`.
+**Test.** `test_blocks_after_the_last_task_are_no_trained_epochs` in `tests/cli/test_released_migrations.py`.

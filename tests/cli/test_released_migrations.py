@@ -22,10 +22,15 @@ from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.invitations import parse_line
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.membership.proofs import iterate_late_proofs
 from loom_mesh.migration.genesis_4 import count_trained_epochs
+from loom_mesh.migration.sources import create_inheritance_source
+from loom_mesh.migration.successor import derive_successor
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.membership_store import read_membership_log
+from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import ReplayOptions
 
 MIGRATE = "migrate --device numpy"
@@ -165,6 +170,19 @@ def test_blocks_after_the_last_task_are_no_trained_epochs(final_epoch, last_task
 
     with open_stored_run(get_directory("node0")) as reader:
         assert count_trained_epochs(read_state(104), read_state) == last_task_epoch
+
+
+@pytest.mark.parametrize("run_name", ["protocol_1"], indirect=True)
+def test_task_of_protocol_1_is_provable_once_its_group_has_a_receipt():
+    """At epoch 92, the receipt for epoch 90 omits node5, and the later periods have none."""
+    key = NodeKey(read_key_file(get_directory("node5").key_path))
+    with open_stored_run(get_directory("node5")) as reader:
+        inheritance = create_inheritance_source(reader).derive_inheritance(92)
+        rules = ChainRules(derive_successor(inheritance, inheritance.members))
+        results = {reader.header.run_id: read_membership_log(Archive(rules, reader.source)).results}
+    state = rules.create_initial_state()
+    credited, proofs = rules.apply_late_proofs(state, iterate_late_proofs(state, key.public_key, results))
+    assert [proof.epoch for proof in proofs] == [90] and sum(credited.credits) == sum(state.credits) + 1
 
 
 class Nodes:

@@ -72,7 +72,7 @@ def _read_credit(arguments: argparse.Namespace) -> _CreditRange:
 
 
 def _find_successor_id(arguments: argparse.Namespace) -> str | None:
-    """A migration grants credit, so the totals are those of the successor even before its first block."""
+    """A successor's totals count even before its first block, since the old store can end at another epoch."""
     names_epoch = arguments.first_epoch or arguments.last_epoch is not None or arguments.trusted_checkpoint
     if names_epoch or is_url(arguments.source):
         return None
