@@ -44,6 +44,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 ## Chain and consensus
 
+- [Stored runs behind one reader](stored-runs.md)
 - [Draws that a leader cannot steer](frozen-draws.md)
 - [Departures, expiry and steering](long-run-membership.md)
 - [Timer-driven views and block templates](views-and-templates.md)

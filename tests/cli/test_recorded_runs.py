@@ -1,5 +1,7 @@
 """Releases 0.2.0 and 0.3.0 wrote these runs of `released_runs`, with their exports, credits and verification output."""
 
+import asyncio
+import contextlib
 import json
 import shutil
 from pathlib import Path
@@ -10,13 +12,18 @@ import pytest
 import safetensors.numpy
 
 from loom_mesh.api.client import MeshClient
-from loom_mesh.api.history import RetiredRunView
+from loom_mesh.api.history import History, RetiredRunView
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.views import CreditsView
+from loom_mesh.audit.run_readers import open_run_reader
 from loom_mesh.cli.sources import open_stored_run
+from loom_mesh.crypto.blob_tree import build_index_blobs
+from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.errors import ChainError
+from loom_mesh.learning.data.dataset import StoredLocations
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.stored_runs.genesis_4.chain.records import LedgerEntry
+from loom_mesh.stored_runs.interface import ReplayOptions
 
 RUNS_PATH = Path(__file__).parent / "released_runs"
 ALL_RUNS = pytest.mark.parametrize(
@@ -126,3 +133,22 @@ def test_node_of_this_release_serves_the_run(options, run_loom, create_stored_ch
 def test_command_for_a_running_mesh_names_the_migration(options, run_loom):
     result = run_loom("steer show node0")
     assert result.exit_status == 2 and "`loom migrate`" in result.stderr
+
+
+@pytest.mark.parametrize("options", ["data_sources"], indirect=True)
+def test_api_rebuilds_lost_deltas_and_adopted_weights_from_moved_data(options):
+    async def load_checkpoint(reader):
+        moved_data = msgspec.structs.replace(reader.header.data, location=str(Path("shards").resolve()))
+        locations = StoredLocations([str(Path("text").resolve()), moved_data.location])
+        reader.load_weights(0, ReplayOptions(device="numpy", moved_data=moved_data), lambda _, epochs: epochs)
+        builder = reader.create_checkpoint_builder(ReplayOptions(locations, "numpy", moved_data=moved_data))
+        with contextlib.closing(History(reader, lambda: builder, lambda *_: False)) as history:
+            return b"".join(builder.serialize_checkpoint(await history.load_tip(21)))
+
+    directory = DataDirectory(Path("node0"))
+    with directory.open_store() as store:
+        reader = open_run_reader(directory.genesis_path.read_bytes(), store)
+        store.delete_blobs(digests := reader.read_entry(2).part_digests)
+        index_blobs = build_index_blobs([asyncio.run(load_checkpoint(reader))], reader.header.chunk_bytes)
+        assert hash_bytes(index_blobs[-1]) == reader.read_entry(21).weights_root
+        assert digests and all(map(store.has_blob, digests))
