@@ -15,11 +15,12 @@ import msgspec
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import CustodyQuery
+from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyQuery
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT, Channel, EncodedEntryDownload
 from loom_mesh.sync.history import scan as history_scan
+from loom_mesh.sync.history.entry_survey import EntrySurvey
 from loom_mesh.sync.history.inventory import EpochSet, Inventory
 from loom_mesh.sync.history.ledger_replica import (
     EntryImport,
@@ -44,6 +45,7 @@ REPAIR_TIMEOUT_TICKS = 8  # Without progress for this long, the next holding is 
 CLIENT_TIMEOUT_TICKS = 4 * REPAIR_TIMEOUT_TICKS  # Without progress for this long, a client gets an error.
 MIN_CLIENT_TIMEOUT_SECONDS = 60.0
 SHARE_TIMEOUT_COUNT = 8  # After so many timeouts in a row, the rest of the share is unobtainable and blocks no join.
+LOSS_TIMEOUT_TICKS = (SHARE_TIMEOUT_COUNT - 1) * REPAIR_TIMEOUT_TICKS  # For all parts of it that peers report lost.
 WITNESS_COUNT = 6  # While over a third of these peers hold a part of the share, its timeouts do not count.
 MAX_LEAVER_COUNT = 32
 HANDOVER_TIMEOUT_TICKS = 32  # Without a leaver's query for this long, the rest of its epochs are not fetched.
@@ -94,6 +96,8 @@ class History:
         self._unobtainable: set[Holding] = set()  # Of the share. Each scan tries them again.
         self._witnesses: dict[bytes, bool] = {}  # Whether each has reported the part of the share that timed out.
         self._witnessed = EpochSet()
+        self._survey = EntrySurvey(outbox)  # Of the share, after its entries have timed out.
+        self._missing_epoch = self._loss_tick_count = 0  # The first is the next entry that the current repair needs.
         self._handover: deque[Holding] = deque()
         self._offered = EpochSet()  # By leavers, since `_handover` was filled.
         self._leavers: dict[bytes, int] = {}  # With the remaining ticks.
@@ -133,7 +137,10 @@ class History:
             channel.resolver.reset_backoff(stream)
         if self._idle_tick_count is not None:
             self._idle_tick_count += 1
-            if self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
+            self._loss_tick_count += (is_lost := self._is_reported_lost())
+            if is_lost and self._loss_tick_count >= LOSS_TIMEOUT_TICKS:
+                self.cancel_repair()
+            elif self._idle_tick_count == REPAIR_TIMEOUT_TICKS:
                 self._skip_holding()
         self._check_next_holding()
 
@@ -181,6 +188,7 @@ class History:
 
     def handle_report(self, peer: bytes, held: EpochSet) -> None:
         """Peers that hold the share may lack the bytes to serve it."""
+        self._survey.handle_report(peer, held)
         if peer in self._witnesses and held & self._witnessed:
             self._witnesses[peer] = True
             if 3 * sum(self._witnesses.values()) > len(self._witnesses):
@@ -200,8 +208,8 @@ class History:
         state, first_epoch = self._ledger.state, self._ledger.first_epoch
         self.is_complete &= first_epoch in (0, self._scan_first_epoch)
         self._scan_state, self._scan_first_epoch = state, first_epoch
-        self._scan_tick_count = self._share_timeout_count = 0
-        self._scan_end_tick, self._has_scan_failed = None, False
+        self._scan_tick_count = self._share_timeout_count = self._loss_tick_count = 0
+        self._scan_end_tick, self._has_scan_failed, self._survey = None, False, EntrySurvey(self._outbox)
         self._share = deque(
             history_scan.list_ledger_share(self._replica, state, self._holder.find_seed(state), first_epoch)
         )
@@ -256,6 +264,8 @@ class History:
         self._timed_out_digests |= self._requested_digests
         has_other_blobs &= len(self._timed_out_digests) < MAX_TIMED_OUT_BLOB_COUNT
         self._source_offset += MAX_SOURCE_COUNT // 2
+        if queue is self._share and self._import:
+            self._survey_share()
         self.cancel_repair()
         if not queue or (has_other_blobs and queue is not self._share):
             return
@@ -271,15 +281,33 @@ class History:
                 self._is_handover_turn = True
                 return
             self._unobtainable.add(holding)
+        self._abandon_holding(queue)
+
+    def _abandon_holding(self, queue: deque[Holding]) -> None:
+        holding = queue[0]
         if queue is self._share or queue is self._scanned:
             self._has_scan_failed, self.is_complete = True, False
         self._outbox.record_event("repair_failed", epoch=holding.epochs.start, content=holding.content.name)
         self._remove_holding(queue)
 
+    def _survey_share(self) -> None:
+        """A peer holds a prefix of each segment, so its report needs one range for each."""
+        segments = dict.fromkeys(item.epochs for item in self._share if item not in self._unobtainable)
+        surveyed = list(segments)[:MAX_EPOCH_RANGE_COUNT]
+        self._survey = EntrySurvey(self._outbox, ((item, self._list_witnesses(item.start)) for item in surveyed))
+
+    def _is_reported_lost(self) -> bool:
+        """A later scan gives each unobtainable holding its own timeout."""
+        is_required = self._queue is self._share and self._share[0] not in self._unobtainable
+        return is_required and self._survey.is_entry_lost(self._missing_epoch)
+
+    def _list_witnesses(self, epoch: int) -> list[bytes]:
+        return self._list_sources(epoch)[:WITNESS_COUNT]
+
     def _query_witnesses(self, holding: Holding) -> None:
         if holding.content != Content.PROOFS:
             self._witnessed = EpochSet(entries=1 << holding.epochs[-1])
-            self._witnesses = dict.fromkeys(self._list_sources(holding.epochs.start)[:WITNESS_COUNT], False)
+            self._witnesses = dict.fromkeys(self._list_witnesses(holding.epochs.start), False)
             query = CustodyQuery(False, *self._witnessed.encode_ranges())
             for peer in self._witnesses:
                 self._outbox.send_to_peer(Peer(peer), query, TrafficAccount.MEMBERSHIP)
@@ -314,6 +342,15 @@ class History:
             # The scan reads one stripe per tick.
             if self._requests or self._handover or content != Content.INTACT_DELTAS:
                 self._check_next_holding()
+            return
+        self._missing_epoch = (
+            missing.entry_import.list_next_epochs()[0] if isinstance(missing, MissingEntries) else epochs[0]
+        )
+        if self._loss_tick_count >= LOSS_TIMEOUT_TICKS and self._is_reported_lost():
+            self._queue = None
+            self._unobtainable.add(holding)
+            self._abandon_holding(queue)
+            self._check_next_holding()
             return
         stream = missing.stream if isinstance(missing, MissingBlobs) else Stream.OLD_LEDGER
         self._inventory.forget_epochs(EpochSet.from_range(epochs))
@@ -385,6 +422,7 @@ class History:
             result := self._entries.take_entry(epochs[0], entry_import.add_entry)
         ):
             source, batch = result
+            self._loss_tick_count *= not self._is_reported_lost()  # A peer other than the witnesses serves it.
             insert_bounded(self._entry_sources, epochs[0], source, MAX_ENTRY_SOURCE_COUNT)
             self._outbox.write_values(batch.values, list(batch.blobs))
             self._record_progress()

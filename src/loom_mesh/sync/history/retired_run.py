@@ -224,7 +224,8 @@ class RetiredRun:
                     self._download.idle_tick_count, self._has_started_download = 0, False
             case CustodyReport() if epochs:
                 epochs.handover.handle_message(sender, message)
-                epochs.history.handle_report(sender, EpochSet.from_message(message, self._predecessor.epoch))
+                if not message.is_leaving:
+                    epochs.history.handle_report(sender, EpochSet.from_message(message, self._predecessor.epoch))
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         return self.epochs.server.count_reserved_bytes(key) if self.epochs else 0
