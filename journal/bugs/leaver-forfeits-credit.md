@@ -15,3 +15,8 @@ Waiting before the departure was rejected, because a leaver would then stay in t
 **Cost.** A clean stop takes the pipeline depth plus the delay of an operation longer, and up to a whole period under protocol 1.
 
 **Test.** `test_leavers_and_remaining_nodes_get_all_credit` in `tests/membership/test_simulated_credit.py`.
+
+## A slow exit
+
+A removed node receives no bodies in advance, so it sent its proof to leaders that had published theirs, once for five epochs in a row.
+It now also sends to the next leader without an assignment. The last of five leavers then exited by epoch 21 instead of 23 in ten simulated runs.

@@ -51,6 +51,8 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
 
     monkeypatch.setattr(LinearScheme, "verify_signature", accept_hostile_signature)
     monkeypatch.setattr(endpoint, "send_message", send_mutations)
+    # Peers can ban or ignore it from epoch 2, before any role makes it submit an operation.
+    hostile.process.core.membership.update_profile(prepared_epoch=1)  # So it submits a Presence at once.
     assert simulation.run_to_epoch(24)
     assert {"Contribution", "Submission"} <= mutated_types
     assert simulation.monitor.records.violations == []

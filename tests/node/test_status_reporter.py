@@ -270,6 +270,7 @@ def test_newcomer_in_a_paused_mesh_is_not_told_that_it_lost_a_vote_log():
     simulation = create_simulation(Fault(60, "join"))
     simulation.advance_time(60.1)
     core = simulation.hosts[-1].process.core
+    core.membership.submit_registration = lambda state, nonce: None  # Its Join could be final before it has caught up.
     assert simulation.run_until(lambda: core.get_status().phase == "registering")
     core.services.votes._log = None  # As after `loom node --invitation`, which creates a key and no log.
     for host in simulation.hosts[:3]:
