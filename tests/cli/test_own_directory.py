@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.cli import sources
 from loom_mesh.cli.files import write_json
 from loom_mesh.consensus.vote_log import VoteLog
@@ -27,8 +28,8 @@ def skipped_chain(stored_chain, monkeypatch):
     archive, directory = stored_chain.archive, stored_chain.directory
     archive.write_values(archive.encode_skip(stored_chain.tips[3].state) | {"latest_epoch": 6})
     create_key_file(directory.key_path, bytes(range(32)))
-    monkeypatch.setattr(sources, "load_verified_state", fail_to_link)
-    monkeypatch.setattr(sources, "can_skip_to_block", lambda *arguments: False)
+    monkeypatch.setattr(sources, "verify_block_hash", fail_to_link)
+    monkeypatch.setattr(LiveReader, "can_skip_to_epoch", lambda *arguments: False)
     return stored_chain
 
 

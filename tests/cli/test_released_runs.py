@@ -204,7 +204,7 @@ def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_we
             process = cleanup.enter_context(subprocess.Popen([sys.executable, "-m", "loom_mesh", "node", *options]))
             cleanup.callback(process.kill)
         genesis, deadline = read_genesis(directories[0]), time.monotonic() + 120
-        archive = cleanup.enter_context(open_any_source("empty", genesis.run_id.hex()))
+        archive = cleanup.enter_context(open_any_source("empty", genesis.run_id.hex())).archive
         while archive.read_latest_epoch() < 4:
             assert time.monotonic() < deadline and process.poll() is None
             time.sleep(0.1)

@@ -9,6 +9,7 @@ from loom_mesh.cli.options import parse_path
 from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.node.data_directory import read_genesis_header
 
+FIRST_RELEASED_VERSION = 2  # A member file or a ticket that is passed by mistake has version 1.
 SUCCESSOR_OPTIONS = "--genesis URL --run-id ID"
 
 
@@ -20,7 +21,7 @@ def add_genesis_options(parser: argparse.ArgumentParser, purpose: str) -> None:
 
 
 def is_earlier_version(version: int) -> bool:
-    return 0 < version < GENESIS_VERSION
+    return FIRST_RELEASED_VERSION <= version < GENESIS_VERSION
 
 
 def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = None) -> Genesis | None:
