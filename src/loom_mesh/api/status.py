@@ -5,12 +5,13 @@ from typing import Literal
 from msgspec import Struct, field
 
 from loom_mesh.network.interface import NetworkStatus
+from loom_mesh.overlay.progress import OVERDUE_EPOCHS
 
 Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned"]
 Alarm = Literal["divergence", "no_merges"]
 
 DATA_ADVICE = "the node retries, and --training-data can name another copy"
-STALL_EPOCH_COUNT = 3
+STALL_EPOCH_COUNT = OVERDUE_EPOCHS + 1  # The node's own recovery gets an epoch before the status names a cause.
 SLOW_TASK_RATIO = 1.2
 MAX_IDLE_EPOCH_COUNT = 3  # After more epochs without a task, its measured duration is stale.
 ACTIVE_PHASES = ("training", "exchanging", "voting")  # They alternate within every epoch.

@@ -17,7 +17,6 @@ from loom_mesh.overlay.timers import Timers
 
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
-STALL_EPOCH_COUNT = 2
 
 
 class Pacemaker:
@@ -55,7 +54,7 @@ class Pacemaker:
 
     def compute_stall_time(self, factor: float = 1.0) -> float:
         """Return when the open view is overdue."""
-        return self._compute_deadline() + STALL_EPOCH_COUNT * factor * self.local.timing.epoch_seconds
+        return self._compute_deadline() + factor * self.local.progress.overdue_seconds
 
     def handle_delta_due(self, held_share: float) -> None:
         """No view expires until `restart_timer`."""

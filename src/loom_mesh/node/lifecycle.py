@@ -112,7 +112,7 @@ class Lifecycle:
             services.estimator.record_epoch(services.progress.count_idle_seconds())
         services.poller.close_epoch()
         services.tip, self._was_live = tip, is_live
-        services.progress.record_finalization()
+        services.progress.record_finalization(tip.state.epoch)
         services.update_local_state()
         local = services.local
         services.outbox.record_event(

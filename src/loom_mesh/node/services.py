@@ -50,7 +50,7 @@ class Services:
         except ChainError:  # The initial weights of a successor run must be downloaded. These have their size.
             self.tip, has_weights = Tip(rules.create_initial_state(), learner.create_initial_checkpoint()), False
         self.estimator = TimingEstimator(rules.genesis.plan)
-        self.progress = ProgressMonitor(outbox, self.estimator.estimate_timing())
+        self.progress = ProgressMonitor(outbox, self.estimator.estimate_timing(), self.tip.state.epoch)
         self.local = local = LocalState(rules, settings.key, self.tip.state, self.progress.timing, self.progress)
         self.writer = StoreWriter(environment, lambda error: outbox.emit(StorageFailed(error)))
         self.votes = VoteStore(archive, settings.key.transport_key, self.writer, environment.generate_entropy)

@@ -12,6 +12,7 @@ from loom_mesh.network.interface import Peer, Transport
 from loom_mesh.network.messages import ChunkMessage, CustodyMessage, CustodyQuery, RetiredRunMessage
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.progress import Progress
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
@@ -40,7 +41,6 @@ DOWNLOAD_TIMEOUT_EPOCHS = 16
 DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.
 BACKGROUND_RATE_SHARE = 0.5  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
 ENTRY_SIZE_RATIO = 3  # The bound on an entry, from which its timeout follows, over a typical entry.
-OVERDUE_EPOCHS = 2
 REQUERY_EPOCHS = 2  # Servers repeat their offers to a long download in every epoch.
 
 
@@ -65,7 +65,7 @@ class SyncService:
         self._sources = SourceSelector(transport, local.key.transport_key)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._mesh_epoch = local.state.epoch
-        self._clock, self._served_epoch, self._overdue_time = outbox, -1, 0.0
+        self._served_epoch = -1
         self._history_epoch = -1  # Of the ledger, at the latest tick of the history.
         self._channels = {}
         for stream in Stream:
@@ -156,7 +156,7 @@ class SyncService:
 
     def handle_claim(self, peer: bytes, claimed_epoch: int) -> None:
         """`peer` has answered a poll with `claimed_epoch`."""
-        self.ledger.detect_stall(self._local.timing.epoch_seconds)
+        self.ledger.detect_stall()
         if claimed_epoch >= max(self.ledger.reported_epoch, self.ledger.state.epoch):
             self._sources.claimants.appendleft(peer)
         self._continue_ledger_download()
@@ -215,13 +215,8 @@ class SyncService:
         return [self._handover, *(run.epochs.handover for run in self._iterate_retired_runs() if run.epochs)]
 
     def _is_registry_frozen(self) -> bool:
-        """In a finished or halted run, no block registers a newcomer or removes a stopped node.
-
-        A node whose tip is behind a growing ledger has an extended window too.
-        """
-        ledger = self.ledger
-        is_idle = ledger.tip_epoch == ledger.state.epoch or ledger.count_idle_seconds() > self._get_timeout_seconds()
-        return ledger.state.is_finished or (is_idle and self._transport.budget.is_extended())
+        """In a finished or halted run, no block registers a newcomer or removes a stopped node."""
+        return self.ledger.state.is_finished or self._local.progress.get_state() == Progress.PAUSED
 
     def _list_successors(self) -> list[bytes]:
         requesters = self._history_server.requesters if self._is_registry_frozen() else ()
@@ -241,11 +236,11 @@ class SyncService:
         return self._history_server.count_reserved_bytes(key) if key.stream in HISTORY_STREAMS else 0
 
     def _handle_tick(self) -> None:
-        timing = self._local.timing
+        timing, progress = self._local.timing, self._local.progress
         self._timers.cancel("tick")
         self._timers.schedule(
             "tick",
-            min(OVERDUE_EPOCHS * timing.epoch_seconds, self._local.plan.nominal_epoch_seconds),
+            min(progress.overdue_seconds, self._local.plan.nominal_epoch_seconds),
             self._handle_tick,
         )
         is_near = self.ledger.estimate_latest_epoch() - self.ledger.tip_epoch <= MAX_URGENT_LAG_EPOCHS
@@ -256,7 +251,10 @@ class SyncService:
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
             channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
-        if self._transport.budget.is_extended() and self._local.node_id in self.ledger.state.registry:
+        if (
+            progress.get_state() in (Progress.PAUSED, Progress.BEHIND)
+            and self._local.node_id in self.ledger.state.registry
+        ):
             # In a pause, no block resets the backoff, and the quorum may need this node.
             for stream in (Stream.ENTRY, Stream.DELTA, Stream.SNAPSHOT):
                 self._channels[stream].resolver.reset_backoff(stream)
@@ -267,12 +265,10 @@ class SyncService:
 
     def _start_server_window(self) -> None:
         """The server treats a second window of one epoch as overdue, so none starts while the epoch is on time."""
-        state, now, epoch_seconds = self.ledger.state, self._clock.time(), self._local.timing.epoch_seconds
-        if state.epoch != self._served_epoch:
-            self._served_epoch, self._overdue_time = state.epoch, now + OVERDUE_EPOCHS * epoch_seconds
-        elif now < self._overdue_time and OVERDUE_EPOCHS * epoch_seconds > self._local.plan.nominal_epoch_seconds:
-            return
-        self.server.start_window(state, epoch_seconds, self._checkpoint_bytes)
+        state, local = self.ledger.state, self._local
+        if state.epoch != self._served_epoch or local.progress.is_ledger_overdue():
+            self._served_epoch = state.epoch
+            self.server.start_window(state, local.timing.epoch_seconds, self._checkpoint_bytes)
 
     def _continue_history(self) -> None:
         """Repair advances with the chain, or with the renewals of a pause."""

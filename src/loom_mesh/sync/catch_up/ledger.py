@@ -23,7 +23,6 @@ MIN_PARALLEL_ENTRY_COUNT = 8
 WINDOW_GROWTH = 4
 MAX_LIVE_LAG_EPOCHS = 2
 MAX_REGISTRATION_LAG_EPOCHS = 5
-STALL_EPOCHS = 2  # After this many epoch durations without an entry, the peers' claims are believed.
 MAX_STATE_GROWTH = 8  # In one skip. It bounds the download that a forged block can cause.
 STATE_GROWTH_ALLOWANCE_BYTES = 64 << 10
 EXPIRING_TIMEOUT_SHARE = 0.25  # Of the timeout, for a state that peers may have deleted.
@@ -78,7 +77,8 @@ class Ledger:
         self.stored_epoch = self.state.epoch  # The entries up to this one are synced.
         self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
         self._median_claim, self._downloaded_epoch = 0, -1
-        self._append_time = outbox.time()
+        self._progress = local.progress
+        self._progress.record_entry(self.state.epoch)
         self._stalled_epochs = -1, -1  # `state.epoch` and `certified_epoch` at the latest stall.
         self.tip_epoch = tip_epoch  # It is -1 while the node lacks the initial weights of a successor run.
         self.is_caught_up = False
@@ -103,9 +103,6 @@ class Ledger:
     def estimate_latest_epoch(self) -> int:
         return self.state.epoch if self.is_caught_up else max(self.state.epoch, self.reported_epoch, self.trusted_epoch)
 
-    def count_idle_seconds(self) -> float:
-        return self._outbox.time() - self._append_time
-
     def append_entry(self, entry: LedgerEntry) -> None:
         """Store the verified successor of the latest entry."""
         parent, epoch = self.state, entry.block.epoch
@@ -115,7 +112,7 @@ class Ledger:
                 f"{self._trusted_hash.hex()}; move the store away and join again through another peer"
             )
         self.state, self.certified_epoch = self._rules.apply_entry(parent, entry), max(epoch, self.certified_epoch)
-        self._append_time = self._outbox.time()
+        self._progress.record_entry(epoch)
         self._outbox.emit(EntryVerified(parent, entry))
         values, blobs = self._archive.encode_entry(parent, entry, self.state)
         self._outbox.write_values(values, blobs, functools.partial(self._handle_synced, epoch))
@@ -124,10 +121,9 @@ class Ledger:
         """The epochs are those of the latest few answers to polls."""
         self._median_claim, self._highest_claim = median_epoch, highest_epoch
 
-    def detect_stall(self, epoch_seconds: float) -> None:
+    def detect_stall(self) -> None:
         """Record a stall if a certified entry is missing or the next one is overdue. A certificate or entry ends it."""
-        is_overdue = self.count_idle_seconds() > STALL_EPOCHS * epoch_seconds
-        if is_overdue or self.certified_epoch > self.state.epoch:
+        if self._progress.is_ledger_overdue() or self.certified_epoch > self.state.epoch:
             self._stalled_epochs = self.state.epoch, self.certified_epoch
 
     def continue_download(self, snapshot_epoch: int, timeout_seconds: float) -> None:
@@ -182,6 +178,7 @@ class Ledger:
             self._may_skip = False
         elif epoch > self.state.epoch:
             self.state, self.first_epoch, self.certified_epoch = state, epoch, max(epoch, self.certified_epoch)
+            self._progress.record_entry(epoch)
             self._outbox.emit(EntriesSkipped())
             self._outbox.record_event("skipped", epoch=epoch)
             self._outbox.write_values(self._archive.encode_skip(state), (), lambda: self._handle_synced(epoch))

@@ -21,6 +21,7 @@ from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.messages import CustodyMessage, CustodyQuery, CustodyReport
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.progress import Progress
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.catch_up.ledger import MAX_LIVE_LAG_EPOCHS
 from loom_mesh.sync.history import replicas
@@ -36,7 +37,6 @@ MAX_KNOWN_LEAVER_COUNT = 1024
 RETRY_HOPS = 8
 SILENCE_HOPS = 32
 SILENCE_EPOCHS = 16  # For a peer that has reported before. A pause renews its traffic window within this time.
-STALL_EPOCHS, STALL_HOPS = 4, 64  # After their sum without a block, no eviction will remove a silent peer.
 QUERY_INTERVAL_EPOCHS = 2
 LEAVER_RECHECK_EPOCHS = 8  # Another leaver may restart and stay, which it does not announce.
 LEAVERS_PER_EPOCH = 8  # More leavers than this lengthen the interval, since all query the same nodes.
@@ -104,12 +104,11 @@ class Handover:
         self._departure_time: float | None = None  # Since then, only the handover keeps this node running.
         self._last_vote_epoch: int | None = None  # Set by the first final round.
         self._has_checked = False  # The current rounds may have released epochs to `_holder_count` holders.
-        self._finalization_time = outbox.time()
         self.wait_reason: str | None = None
 
     def handle_finalization(self, local: LocalState) -> None:
         """A leaver that has found almost no holder repeats the handover if nodes join or return before it exits."""
-        self.local, self._finalization_time = local, self._outbox.time()
+        self.local = local
         if self.is_started and self._holder_count < replicas.MIN_HOLDER_COUNT:
             self._recheck_leavers()
         is_provisional = self.is_started and self.wait_reason is None and self._holder_count < FINAL_HOLDER_COUNT
@@ -294,9 +293,8 @@ class Handover:
             self._outbox.emit(HandoverChanged())
 
     def _is_stalled(self) -> bool:
-        timing, idle_seconds = self.local.timing, self._outbox.time() - self._finalization_time
-        is_overdue = idle_seconds > STALL_EPOCHS * timing.epoch_seconds + STALL_HOPS * timing.hop_seconds
-        return is_overdue or self.local.state.is_finished
+        """Return whether no eviction will remove a silent peer."""
+        return self.local.progress.get_state() == Progress.PAUSED or self.local.state.is_finished
 
     def _is_silent(self, peer: bytes) -> bool:
         successor, timing = self._successors[peer], self.local.timing

@@ -49,7 +49,7 @@ MAX_REPLIES_PER_PEER = 8
 MAX_UNKNOWN_PEER_REPLIES = 48
 # In epoch durations.
 FOLLOWING_INTERVAL = 0.3
-PARTITION_DELAY = 2.5
+PARTITION_GRACE = 0.5  # Once the tip is overdue by this much, it takes more confirmations.
 DOWNLOAD_TIMEOUT = 2
 
 
@@ -375,7 +375,7 @@ class Poller:
         )
 
     def _is_partitioned(self) -> bool:
-        is_idle = self._local.progress.count_idle_seconds() > PARTITION_DELAY * self._local.timing.epoch_seconds
+        is_idle = self._local.progress.is_tip_overdue(PARTITION_GRACE * self._local.timing.epoch_seconds)
         return self._ledger.is_caught_up and (self._was_partitioned or is_idle)
 
     def _get_confirmation_count(self) -> int:
@@ -461,7 +461,7 @@ class Poller:
             delay = ROUND_HOPS * timing.hop_seconds
         else:
             poll_count = not state.is_finished and (
-                (self._local.progress.is_overdue() and not self.is_retrying_round)
+                (self._local.progress.is_tip_overdue() and not self.is_retrying_round)
                 or max(self._claims, default=0) > ledger.certified_epoch
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )
@@ -509,7 +509,7 @@ class Poller:
 
     def send_poll(self, peer: Peer) -> None:
         nonce = self._random.randrange(2**16)
-        if self._peers.record_poll(peer) % POLLS_PER_INTRODUCTION == 0 and self._local.progress.is_overdue():
+        if self._peers.record_poll(peer) % POLLS_PER_INTRODUCTION == 0 and self._local.progress.is_tip_overdue():
             self._outbox.emit(IntroductionDue(peer.transport_key))
         self._send_times[peer.transport_key, nonce] = self._outbox.time()
         if len(self._send_times) > MAX_OPEN_POLLS:
