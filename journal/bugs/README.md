@@ -100,6 +100,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 ## Recency: bases, tips and forks
 
+- [A restarted node that reached two peers stayed in catch-up](unconfirmed-restart.md)
 - [An honest node trained three epochs behind](chain-pace.md)
 - [One false epoch halted a restarted mesh](false-epoch-claims.md)
 - [Stale bases in a run's first epochs](first-epochs-stale-bases.md)

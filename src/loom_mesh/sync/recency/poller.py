@@ -486,6 +486,8 @@ class Poller:
             needed_count = max(1, *self._count_needed_peers())
             for peer in self._peers.select_fallback_peers(self._ledger.state, needed_count, confirmed):
                 self.send_poll(peer)
+        if confirmed and self._may_end_catch_up_unconfirmed():  # A sample would rarely include the few live peers.
+            self.send_poll(Peer(self._random.choice(sorted(confirmed))))
         self._unpolled_peers = peers[:count]
         self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
         self._round_count += 1
