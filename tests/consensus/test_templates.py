@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.consensus.effects import BlockEffect
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.overlay.broadcast import get_signed_content
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -23,7 +24,9 @@ def leader(simulation):
 
 
 def test_leader_that_never_builds_the_block_costs_no_view(simulation, leader, monkeypatch):
-    monkeypatch.setattr(leader.process.core, "_apply_block_effect", lambda assembler, effect: None)
+    effects = leader.process.core.services.effects
+    route_effect = effects.route_effect
+    monkeypatch.setattr(effects, "route_effect", lambda effect: isinstance(effect, BlockEffect) or route_effect(effect))
     assert simulation.run_to_epoch(4)
     entry = simulation.monitor.chain[4].entry
     assert entry.certificate.topic.index == 0

@@ -82,7 +82,7 @@ def test_newcomer_stops_at_a_second_history_unless_its_checkpoint_excludes_that(
     core = simulation.admit_host().process.core
     core.ledger.trusted_epoch, core.ledger._may_skip = 0, False
     core.membership.submit_registration = lambda *_: None
-    assert simulation.run_until(lambda: core.tip.state.epoch >= 6)
+    assert simulation.run_until(lambda: core.tip.state.epoch >= 6 and len(core.tip.state.registry) == 4)
     core.ledger.trusted_epoch = trusted_epoch
     deliver_certificate(simulation, 2, 1, 1)
     with contextlib.nullcontext() if trusted_epoch else pytest.raises(ChainError, match="a recent invitation"):
