@@ -9,8 +9,7 @@ bound is 0.4% for a run of 50,000 epochs (calculated), and already counts one dr
 An audit is a second check with limits of its own. Review for this entry found one that could be closed: it compared only the
 commitment, which a captured group can copy from the true result while it sends another sketch. In a direct exchange, the
 auditor now compares the merged slices too (`tests/audit/test_audit_replay.py`). In gossip rounds, a slice averages all groups, so
-only a replay of all of them exposes that forgery, or a forged merge. `loom verify` does this. A sampled audit would cost 64 times
-as much, and does not.
+that forgery, or a forged merge, needs [an audit of the merge](../merge-audits.md), or `loom verify`.
 
 Undoing a merge automatically would alter finalized weights. The key holders can adopt earlier ones.
 
