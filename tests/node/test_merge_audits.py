@@ -91,12 +91,13 @@ def test_churn_raises_no_alarm(max_fan_in):
 
 def test_jury_passes_a_merge_whose_auditor_is_silent():
     simulation = create_simulation({"final_epoch": 6})
-    for host in simulation.hosts[:4]:
-        host.has_stalled_audits = True
-    assert simulation.run_until(lambda: any(case.is_jury for case in get_state(simulation).audits.pending))
-    for host in simulation.hosts[:4]:
-        host.has_stalled_audits = False
-    assert any(is_jury for _, is_jury in finish_run(simulation))
+    assert simulation.run_until(lambda: get_state(simulation).audits.pending)
+    case = get_state(simulation).audits.pending[0]
+    auditor = simulation.hosts[case.auditors[0]]
+    auditor.has_stalled_audits = True
+    assert simulation.run_until(lambda: get_state(simulation).audits.pending[0].is_jury)
+    auditor.has_stalled_audits = False
+    assert (case.epoch, True) in finish_run(simulation)
 
 
 def test_inputs_survive_a_restart_of_all_nodes():
