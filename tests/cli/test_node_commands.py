@@ -156,7 +156,7 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
     assert founder.wait(TIMEOUT_SECONDS) == 0
     ready = start_node("ada", "", protocol_version=4)
     wait_for_log(ready, "ada", "finished")
-    assert "release='9.1'" in run_loom("steer show ada").stdout.partition("Ended for")[2]
+    assert "protocol 4 (release 9.1)" in run_loom("steer show ada").stdout.partition("Ended for")[2]
     assert (result := run_loom("verify --device numpy --workers 1 ada")).exit_status == 0, result.stderr
 
 

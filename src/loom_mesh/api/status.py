@@ -74,6 +74,7 @@ class NodeStatus(Struct, frozen=True):
     unknown_credit_epochs: list[int] = []  # A snapshot skipped the states that show whether they earned credit.
     is_leaving: bool = False
     is_window_extended: bool = False  # `epoch_traffic_bytes` covers more than one epoch's time, so the cap is higher.
+    upgrade_notice: str | None = None  # The staged release, and the one that an upgrade of the run needs.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)

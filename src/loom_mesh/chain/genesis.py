@@ -96,6 +96,8 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     invitation_runs: tuple[tuple[Digest, int], ...] = ()
     lowest_loss: float | None = None  # As the migrating node knew it. Only the divergence alarm uses it.
     late_proofs: tuple[LateProof, ...] = ()  # `accounts` includes their credit, and no block does.
+    # By transport key, the earlier founders' addresses that `members` lacks. The chain of an upgrade has no others.
+    addresses: tuple[tuple[Digest, NodeAddress], ...] = ()
 
 
 def compute_plan_checksum(config: RunConfig, member_count: int, plan: Plan) -> bytes:
@@ -163,8 +165,9 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @functools.cached_property
     def founder_addresses(self) -> dict[bytes, NodeAddress]:
-        """By transport key."""
-        return {member.identity.transport_key: member.address for member in self.members if member.address}
+        """By transport key. They also determine the run's address family, and whether it permits private ones."""
+        addresses = {member.identity.transport_key: member.address for member in self.members if member.address}
+        return addresses | dict(self.predecessor.addresses if self.predecessor else ())
 
 
 def is_valid_address(address: NodeAddress | None) -> bool:
@@ -209,7 +212,7 @@ def create_genesis(
         if identity.public_key in keys or identity.transport_key in keys:
             raise ValueError(f"member {identity.name!r} has the same key as an earlier member")
         keys |= {identity.public_key, identity.transport_key}
-    if not any(member.address for member in members):
+    if not (any(member.address for member in members) or (predecessor and predecessor.addresses)):
         raise ValueError(f"none of the {len(members)} members has an address; at least one must be reachable")
     plan = create_plan(config, len(members))
     if predecessor is None:  # The other members of a successor follow its founders.

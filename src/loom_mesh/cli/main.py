@@ -26,6 +26,7 @@ COMMANDS = {
     "steer": "change the training, the members, the keys or the protocol of a running run",
     "doctor": "check this machine before it joins a run",
     "node": "run one node",
+    "stage": "name the later release that a node continues in at the run's upgrade",
     "status": "report a node's progress, credit and the reason for a stall",
     "watch": "follow a run's loss, throughput and alarms, also in TensorBoard",
     "replay": "replay one update",
@@ -91,6 +92,7 @@ def _dispatch_command(argv: Sequence[str]) -> int:
         sys.stdout.reconfigure(errors="backslashreplace")  # Names and paths may be outside the terminal's encoding.
     parser = create_parser(argv[0] if argv else None)
     arguments = parser.parse_args(expand_wildcards(argv) if sys.platform == "win32" else argv)
+    arguments.command_line = argv
     if arguments.version:
         print(f"loom {__version__} (protocol {PROTOCOL_VERSION})")
         return 0

@@ -29,6 +29,7 @@ from loom_mesh.cli.node_files import (
 )
 from loom_mesh.cli.options import add_training_options, parse_byte_count, parse_index, parse_rate, parse_socket_address
 from loom_mesh.cli.status import list_alerts
+from loom_mesh.cli.takeover import find_later_executable, replace_process
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory
 from loom_mesh.network.udp import format_address
@@ -104,17 +105,26 @@ def log_in_background(level: int) -> Iterator[None]:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO), interrupt_on_hangup():
-        return _run_node(arguments)
-
-
-def _run_node(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
+    while not (executable := find_later_executable(directory)):
+        with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO), interrupt_on_hangup():
+            if not _run_node(arguments, directory):
+                return 0
+    return replace_process(executable, arguments.command_line)
+
+
+def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
+    """Return whether an upgrade has handed `directory` to the staged release."""
     invitation = read_invitation(arguments, directory)
     key = NodeKey(read_key_file(directory.key_path))
     hour_ranges = () if arguments.hours is None else parse_hour_ranges(arguments.hours)
     participation = Participation(hour_ranges, arguments.daily_traffic, directory.path / "traffic.json")
     with directory.hold_lock():
+        if directory.active_release_path.exists() and directory.genesis_path.exists():
+            from loom_mesh.cli.migration.upgrade import complete_upgrade
+
+            arguments.genesis = arguments.run_id = None  # The command of a service still names the first run.
+            complete_upgrade(directory, key, arguments)
         files = read_run_files(arguments, directory)
         files = redeem_invitation(invitation, key, files) if invitation else files
         if files is None:
@@ -156,14 +166,15 @@ def _run_node(arguments: argparse.Namespace) -> int:
     if participation.explain_pause(now, reserves.handover_bytes) and not directory.data_locations_path.exists():
         store_options(None)  # A service may take over before the pause ends.
     try:
-        _run_when_allowed(
-            options, participation, reserve_bytes, cap_bytes, ProgressLog(key.transport_key), store_options
-        )
+        progress = ProgressLog(key.transport_key)
+        if _run_when_allowed(options, participation, reserve_bytes, cap_bytes, progress, store_options):
+            logger.info("starting the staged release")
+            return True
     except (KeyboardInterrupt, Exception) as error:
         if not is_interruption(error):  # A signal during a pause or the start is a regular stop too.
             raise
     logger.info("stopped")
-    return 0
+    return False
 
 
 def _run_when_allowed(
@@ -173,8 +184,8 @@ def _run_when_allowed(
     cap_bytes: int,
     progress: "ProgressLog",
     on_started: Callable[[object], None],
-) -> None:
-    """Run the node, and leave the mesh for each pause that `participation` requires, until a signal stops it."""
+) -> bool:
+    """Run the node, and leave the mesh for each pause of `participation`. Return whether an upgrade stopped it."""
     from loom_mesh.node.runtime import NodeComponents, StopReason, run_node
 
     directory = DataDirectory(options.data_directory)
@@ -216,8 +227,8 @@ def _run_when_allowed(
         create_reserve(directory.reserve_path)
         logger.info("loading the data and the chain, and running the self-test")
         try:
-            if run_node(options, components) is StopReason.SIGNAL:
-                return
+            if (reason := run_node(options, components)) is not StopReason.STATUS:
+                return reason is StopReason.UPGRADE
         except OSError as error:
             if not ((isinstance(error, StorageError) or error.errno == errno.ENOSPC) and explain_full_disk()):
                 raise

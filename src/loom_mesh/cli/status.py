@@ -72,6 +72,7 @@ def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
         *(("Warning", warning) for warning in status.network.warnings),
         *(("ALARM", text) for text in status.training.alarms.values()),
         *([("Data", f"{status.data_error}; {DATA_ADVICE}")] if status.data_error else []),
+        *([("Upgrade", status.upgrade_notice)] if status.upgrade_notice else []),
     ]
 
 

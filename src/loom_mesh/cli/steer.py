@@ -5,7 +5,7 @@ import contextlib
 import functools
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -28,7 +28,14 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import build_steering_message, count_ready_nodes, explain_refusal, is_due
+from loom_mesh.chain.steering import (
+    build_steering_message,
+    count_ready_nodes,
+    explain_refusal,
+    has_public_founder,
+    is_due,
+    list_ready_nodes,
+)
 from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change, explain_futile_schedule
 from loom_mesh.cli.admit import add_run_directory_option, open_operator_source, read_latest_state
 from loom_mesh.cli.files import read_json, write_json
@@ -230,11 +237,31 @@ def _print_state(state: ChainState, first_fields: Sequence[tuple[str, str]] = ()
         ("Protocol version", str(PROTOCOL_VERSION)),
     ]
     if state.upgrade:
-        fields.append(("Ended for", f"{describe_change(state.upgrade)}; that release's `loom migrate` continues it"))
+        fields.append(("Ended for", f"{describe_change(state.upgrade)}; each node continues once it is staged"))
     for steering in state.pending_steering:
         fields.append(describe_steering(steering))
         if reason := explain_futile_schedule(state).get(steering.number):
             fields.append(("Problem", reason))
         if isinstance(steering.change, Upgrade | AdoptWeights):
-            fields.append(("Ready nodes", "{} of {} needed".format(*count_ready_nodes(state, steering.change))))
-    print_fields(fields)
+            fields += _describe_readiness(state, steering.change)
+    print_fields(fields + _describe_staged_protocols(state))
+
+
+def _describe_readiness(state: ChainState, change: Upgrade | AdoptWeights) -> list[tuple[str, str]]:
+    fields = [("Ready nodes", "{} of {} needed".format(*count_ready_nodes(state, change)))]
+    if unready_ids := set(state.registry).difference(list_ready_nodes(state, change)):
+        fields.append(("Not ready", _join_names(state, unready_ids)))
+    if isinstance(change, Upgrade) and not has_public_founder(state, change):
+        fields.append(("Problem", "the upgrade also waits until a public node is ready"))
+    return fields
+
+
+def _describe_staged_protocols(state: ChainState) -> list[tuple[str, str]]:
+    node_ids: dict[int, list[int]] = {}
+    for node_id in state.registry:
+        node_ids.setdefault(state.accounts[node_id].profile.protocol_version, []).append(node_id)
+    return [(f"Staged protocol {key}", _join_names(state, node_ids[key])) for key in sorted(node_ids) if key]
+
+
+def _join_names(state: ChainState, node_ids: Iterable[int]) -> str:
+    return ", ".join(f"{state.accounts[node_id].identity.name} (node {node_id})" for node_id in sorted(node_ids))

@@ -38,6 +38,8 @@ SUBMISSION_EPOCHS = 128  # A restore point must outlast the signing and submissi
 
 Value = TypeVar("Value", bound=Record)
 
+_COMMAND_NAMES = {ChangeTraining: "train", AdoptWeights: "adopt", RemoveKey: "remove", RevokeInvitation: "revoke"}
+
 
 def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser]) -> list[argparse.ArgumentParser]:
     """Each parser sets `create_change`, which takes the arguments and the genesis."""
@@ -122,17 +124,24 @@ def _parse_key_or_path(text: str) -> bytes | Path:
 
 
 def describe_change(change: Record) -> str:
-    def format_value(value: object) -> str:
-        if isinstance(value, tuple):
-            return f"[{', '.join(map(format_value, value))}]"
-        if isinstance(value, Record):
-            return describe_change(value)
-        return value.hex() if isinstance(value, bytes) else repr(value)
+    """Name a change as its command does, followed by the fields that are set."""
+    if isinstance(change, Upgrade):
+        return f"upgrade to protocol {change.protocol_version} (release {change.release})"
+    command = _COMMAND_NAMES.get(type(change))
+    return f"{command}: {_format_value(change)}" if command else _format_value(change)
 
-    fields = (
-        f"{name}={format_value(value)}" for name, value in msgspec.structs.asdict(change).items() if value is not None
-    )
-    return f"{type(change).__name__}({', '.join(fields)})"
+
+def _format_value(value: object, is_nested: bool = False) -> str:
+    match value:
+        case msgspec.Struct():
+            fields = (item for item in msgspec.structs.asdict(value).items() if item[1] not in (None, "", ()))
+            text = ", ".join(f"{name}={_format_value(item, is_nested=True)}" for name, item in fields)
+            return f"({text})" if is_nested else text
+        case tuple():
+            return " ".join(_format_value(item, is_nested=True) for item in value)
+        case bool():
+            return "yes" if value else "no"
+    return value.hex() if isinstance(value, bytes) else str(value)
 
 
 def describe_steering(steering: Steering) -> tuple[str, str]:

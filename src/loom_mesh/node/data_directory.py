@@ -61,6 +61,9 @@ class DataDirectory:
         self.first_store_path = path / "store"  # A successor has its own.
         self.known_mesh_path = path / "known-mesh.json"
         self.steering_path = path / "steering.json"  # Written by `loom steer submit`.
+        self.staged_release_path = path / "staged-release.json"  # Written by `loom stage`.
+        self.active_release_path = path / "active-release.json"
+        self.upgrades_path = path / "upgrades"
         self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"
         self.data_locations_path = path / "training-data.json"

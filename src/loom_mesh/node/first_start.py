@@ -92,7 +92,9 @@ def use_vote_log(directory: DataDirectory, store: DiskStore) -> Iterator[None]:
         _write_origin(directory, store.directory, store.read_record(VOTE_LOG_KEY))
 
 
-def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, successor_run_id: bytes) -> bool:
+def transfer_vote_log(
+    source: DataDirectory, successor_store: DiskStore, successor_run_id: bytes, may_create_log: bool = True
+) -> bool:
     """Give a successor the initial log if the store of `source` proves a first start. Return whether it has a log.
 
     Call this before the genesis is replaced. The old store must hold the key's log, and serves each successor once.
@@ -107,7 +109,8 @@ def transfer_vote_log(source: DataDirectory, successor_store: DiskStore, success
     if not was_transferred and _is_own_log(source, source.store_path, source_log):
         # New markers invalidate the backups, which lack `marker_path`.
         _write_origin(source, source.store_path, source_log)
-        _create_missing_log(directory, successor_store)
+        if may_create_log:
+            _create_missing_log(directory, successor_store)
     if marker_path.parent.is_dir():
         write_atomic_file(marker_path, b"")
     return _has_own_log(directory, successor_store)

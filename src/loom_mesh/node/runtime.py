@@ -25,6 +25,7 @@ from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Priority
+from loom_mesh.network.record_transfer import is_record_request
 from loom_mesh.network.udp import UdpSocket, format_address
 from loom_mesh.node.addresses import (
     bind_socket,
@@ -48,6 +49,8 @@ from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
+from loom_mesh.node.upgrade_records import UpgradeRecordServer
+from loom_mesh.node.upgrade_watcher import UpgradeWatcher
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.stored_runs.interface import ReplayOptions
 
@@ -66,6 +69,7 @@ _GIL_SWITCH_SECONDS = 0.0005  # After each system call, the event loop may wait 
 class StopReason(Enum):
     SIGNAL = "signal"
     STATUS = "status"  # `NodeComponents.inspect_status` asked for the stop, and no signal followed.
+    UPGRADE = "upgrade"  # The directory belongs to the staged release. The node has not left the mesh.
 
 
 @dataclass(frozen=True)
@@ -234,10 +238,19 @@ class _NodeProcess:
             advertised_address = settings.advertised_address and format_address(settings.advertised_address)
             addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
             self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
-            udp_socket.start_receiving(asyncio.get_running_loop(), self._endpoint.receive_datagram)
+            record_server = UpgradeRecordServer(self._directory, self._core, self._endpoint, udp_socket)
+
+            def receive_datagram(data: bytes, address: Address) -> None:
+                (record_server.handle_request if is_record_request(data) else self._endpoint.receive_datagram)(
+                    data, address
+                )
+
+            udp_socket.start_receiving(asyncio.get_running_loop(), receive_datagram)
             start_endpoint(self._endpoint, settings, environment, udp_socket.local_address[1])
             cleanup.callback(asyncio.create_task(follow_host_names(self._options, self._endpoint)).cancel)
             cleanup.callback(self._core.cancel_jobs)
+            watcher = UpgradeWatcher(self._directory, self._core, self._endpoint)
+            cleanup.callback((upgrade := asyncio.create_task(self._follow_upgrade(watcher))).cancel)
             self._core.start()
             self._components.on_started(self._core)
             if inspect_status := self._components.inspect_status:
@@ -247,9 +260,19 @@ class _NodeProcess:
                         await asyncio.wait_for(self._stop_requested.wait(), _STATUS_INTERVAL_SECONDS)
             else:
                 await self._stop_requested.wait()
-            if self._failure is None:
+            upgrade.cancel()
+            if self._failure is None and self._stop_reason != StopReason.UPGRADE:
                 await self._leave_mesh()
             self._record_event("stopped", {"error": self._failure and repr(self._failure)})
+
+    async def _follow_upgrade(self, watcher: UpgradeWatcher) -> None:
+        try:
+            await watcher.wait_for_takeover()
+        except Exception as error:
+            self._stop_with_failure(error)
+        if not self._stop_requested.is_set():
+            self._stop_reason = StopReason.UPGRADE
+            self._stop_requested.set()
 
     def _handle_signal(self) -> None:
         """Only a second signal ends a departure, also one that the schedule has started."""

@@ -47,6 +47,7 @@ class StatusReporter:
         self._late_epochs: set[int] = set()  # Late proofs have credited them.
         self.is_awaiting_history = False  # The core sets it.
         self.missing_adoption: AdoptWeights | None = None  # The core sets it.
+        self.upgrade_notice: str | None = None  # The runtime sets it.
         self._refusal_epoch: int | None = None  # The ledger's epoch when a peer last refused this key.
         self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
@@ -131,6 +132,7 @@ class StatusReporter:
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,
             epoch_seconds=local.timing.epoch_seconds,
+            upgrade_notice=self.upgrade_notice,
         )
 
     def _get_credit(self) -> int:

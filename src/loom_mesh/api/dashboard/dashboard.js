@@ -58,6 +58,7 @@ function renderStatus(status, overview) {
     ...status.network.warnings.map((text) => `Warning: ${text}.`),
     status.stall_reason && `Stalled for ${Math.round(status.seconds_since_finalization)} s: ${status.stall_reason}.`,
     status.data_error && `Training waits for its data, and retries by itself: ${status.data_error}`,
+    status.upgrade_notice && `Upgrade: ${status.upgrade_notice}.`,
   ];
   setContent("alerts", ...alerts.filter(Boolean).map((text) => createElement("li", { class: "alert" }, text)));
   const summary = [

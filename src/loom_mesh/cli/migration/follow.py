@@ -15,12 +15,15 @@ from loom_mesh.cli.sources import open_stored_run, read_run_id
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.data.urls import redact_url
+from loom_mesh.learning.interface import Checkpoint
+from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration.sources import create_inheritance_source
 from loom_mesh.migration.successor import preserves_later_state
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.disk import CorruptStoreError
+from loom_mesh.stored_runs.interface import ReplayOptions
 
 _STORE_ERRORS = ChainError, CorruptStoreError, FileNotFoundError
 
@@ -34,18 +37,32 @@ def follow_successor(directory: DataDirectory, successor: Genesis, arguments: ar
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, lowest_loss = None, None
     if read_run_id(source) == predecessor.run_id:
-        with (
-            contextlib.suppress(*_STORE_ERRORS, DataError, DataUnavailableError),
-            open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as reader,
-        ):
-            run, options = create_inheritance_source(reader), get_replay_options(arguments)
-            # The node downloads the weights faster than it recomputes deltas.
-            checkpoint = run.load_checkpoint(predecessor, learner, options, create_progress_bar, may_restore=False)
-            if not (predecessor.lowest_loss or predecessor.adoption):  # The creator has not evaluated the loss.
-                lowest_loss = find_inherited_loss(source, run.derive_inheritance(predecessor.epoch), successor.config)
+        checkpoint, lowest_loss = load_inherited_weights(source, successor, learner, get_replay_options(arguments))
     if checkpoint and compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes) != predecessor.weights_root:
         raise ChainError(predecessor.epoch, f"{location} starts from other weights than this epoch's")
     switch_run(source, successor, learner, checkpoint)
+    store_lowest_loss(directory, successor, lowest_loss)
+
+
+def load_inherited_weights(
+    source: DataDirectory, successor: Genesis, learner: SketchLearner, options: ReplayOptions
+) -> tuple[Checkpoint | None, float | None]:
+    """Return checkpoint 0, and the lowest loss if the genesis lacks it, as far as the predecessor's store has them."""
+    checkpoint, lowest_loss, predecessor = None, None, successor.predecessor
+    assert predecessor is not None
+    with (
+        contextlib.suppress(*_STORE_ERRORS, DataError, DataUnavailableError),
+        open_stored_run(source, (predecessor.epoch, predecessor.block_hash)) as reader,
+    ):
+        run = create_inheritance_source(reader)
+        # The node downloads the weights faster than it recomputes deltas.
+        checkpoint = run.load_checkpoint(predecessor, learner, options, create_progress_bar, may_restore=False)
+        if not (predecessor.lowest_loss or predecessor.adoption):
+            lowest_loss = find_inherited_loss(source, run.derive_inheritance(predecessor.epoch), successor.config)
+    return checkpoint, lowest_loss
+
+
+def store_lowest_loss(directory: DataDirectory, successor: Genesis, lowest_loss: float | None) -> None:
     if lowest_loss:
         with directory.open_store() as store:
             baseline = LossBaseline(0, lowest_loss, 0, is_complete=True)

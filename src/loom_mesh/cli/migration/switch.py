@@ -5,6 +5,7 @@ import os
 import platform
 from pathlib import Path
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.thresholds import compute_quorum
@@ -23,6 +24,7 @@ from loom_mesh.node.first_start import FIRST_START_ADVICE, transfer_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_ticket
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
+from loom_mesh.node.releases import read_active_release
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.disk import DiskStore
 from loom_mesh.storage.files import write_atomic_file
@@ -66,10 +68,14 @@ def check_recorded_epoch(source: DataDirectory, continued_epoch: int, arguments:
     print(f"Warning: {cause}; the later epochs stay in the old run only")
 
 
-def switch_run(
-    source: DataDirectory, successor: Genesis, learner: SketchLearner, checkpoint: Checkpoint | None
-) -> None:
-    """Replacing the genesis commits the migration, and retires the node from the old run."""
+def commit_successor(
+    source: DataDirectory,
+    successor: Genesis,
+    learner: SketchLearner,
+    checkpoint: Checkpoint | None,
+    may_create_log: bool = True,
+) -> bool:
+    """Replacing the genesis retires the node from the old run. Return whether it has a vote log in the new one."""
     directory = DataDirectory(source.path)
     retired_path = DataDirectory(directory.path, read_run_id(directory)).genesis_path
     write_atomic_file(retired_path, directory.genesis_path.read_bytes())
@@ -81,13 +87,24 @@ def switch_run(
             archive = Archive(ChainRules(successor), store)
             archive.write_snapshot(learner, Tip(archive.rules.create_initial_state(), checkpoint))
             archive.read_snapshot(learner, 0)  # A node must be able to start from what is stored.
-        has_vote_log = transfer_vote_log(source, store, successor.run_id)
+        has_vote_log = transfer_vote_log(source, store, successor.run_id, may_create_log)
     if (ticket := read_ticket(directory)) and ticket.run_id != successor.run_id:
         write_json(directory.ticket_path, transfer_ticket(ticket, successor))
     store_known_peers(directory, successor)
     directory.steering_path.unlink(missing_ok=True)  # Its signatures are bound to the old run.
     write_json(directory.genesis_path, successor)
     get_nonce_path(directory).unlink(missing_ok=True)
+    return has_vote_log
+
+
+def switch_run(
+    source: DataDirectory, successor: Genesis, learner: SketchLearner, checkpoint: Checkpoint | None
+) -> None:
+    """Commit a migration by `loom migrate`, and describe it. That abandons an upgrade to a later release."""
+    directory = DataDirectory(source.path)
+    if (active := read_active_release(directory)) and active.release.protocol_version > PROTOCOL_VERSION:
+        directory.active_release_path.unlink()
+    has_vote_log = commit_successor(source, successor, learner, checkpoint)
     fields = _describe_successor(successor, directory.genesis_path, checkpoint is not None)
     key = NodeKey(read_key_file(directory.key_path)) if directory.key_path.exists() else None
     if key and find_genesis_member(successor, key) and not has_vote_log:

@@ -1,0 +1,90 @@
+"""The migration with which the new release continues a run that an upgrade has ended."""
+
+import argparse
+import asyncio
+import contextlib
+import functools
+import itertools
+import logging
+import time
+
+from loom_mesh import PROTOCOL_VERSION
+from loom_mesh.audit.learner_setup import create_learner
+from loom_mesh.chain.checkpoints import compute_weights_root
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.data_locations import read_data_locations
+from loom_mesh.cli.migration.follow import load_inherited_weights, store_lowest_loss
+from loom_mesh.cli.migration.switch import commit_successor
+from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.migration.upgrade import (
+    derive_upgraded_genesis,
+    set_weights_root,
+    verify_run_end,
+    verify_successor_start,
+)
+from loom_mesh.network.backoff import Backoff
+from loom_mesh.network.interface import Address
+from loom_mesh.network.udp import resolve_address
+from loom_mesh.node.data_directory import DataDirectory, publish_file
+from loom_mesh.node.identity import find_genesis_member, read_genesis
+from loom_mesh.node.releases import read_active_release
+from loom_mesh.node.upgrade_records import MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
+from loom_mesh.stored_runs.interface import ReplayOptions
+
+logger = logging.getLogger(__name__)
+
+_WAIT_REASON = (
+    "this node lacks the last weights of the upgraded run, so it waits until a peer proves the successor's first "
+    "block. --peer can name a running node, and `loom migrate --genesis URL --run-id ID` needs no proof"
+)
+
+
+def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse.Namespace) -> None:
+    """Migrate `directory` if an earlier release has handed it over. The caller holds the lock."""
+    active = read_active_release(directory)
+    if active is None or active.ended_genesis_seed != directory.read_genesis_header().seed:
+        return
+    directory.restore_store_links()
+    rules = ChainRules(read_genesis(directory))
+    records = UpgradeRecords(directory, rules.genesis.run_id)
+    last = records.read_record(RecordKind.END, functools.partial(verify_run_end, rules))
+    if last is None or last.upgrade.protocol_version != PROTOCOL_VERSION:
+        raise ValueError(
+            f"{records.get_path(RecordKind.END)} proves no upgrade to protocol {PROTOCOL_VERSION}; delete "
+            f"{directory.active_release_path}, and start the earlier release again"
+        )
+    logger.info("migrating run %s, which ended at epoch %d", rules.genesis.run_id.hex(), last.state.epoch)
+    successor = derive_upgraded_genesis(rules, last)
+    location = arguments.training_data or read_data_locations(directory)
+    options = ReplayOptions(location, arguments.device, arguments.threads, directory.mirror_cache_path)
+    learner = create_learner(successor.config, location, options.device, options.thread_count, options.cache_directory)
+    checkpoint, lowest_loss = load_inherited_weights(directory, successor, learner, options)
+    if checkpoint:
+        successor = set_weights_root(successor, compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes))
+    else:
+        addresses = list(active.peer_addresses)
+        for _, address in arguments.peer:
+            with contextlib.suppress(OSError):
+                addresses.append(resolve_address(address))
+        successor = _wait_for_start(directory, records, successor, addresses)
+    # A node without the weights has missed certificates that could reveal a rolled-back log.
+    may_create_log = checkpoint is not None and find_genesis_member(successor, key) is not None
+    has_log = commit_successor(directory, successor, learner, checkpoint, may_create_log)
+    store_lowest_loss(directory, successor, lowest_loss)
+    role = "is a founder" if has_log else "registers before it votes"
+    logger.info("upgraded to protocol %d; this node %s", PROTOCOL_VERSION, role)
+
+
+def _wait_for_start(
+    directory: DataDirectory, records: UpgradeRecords, successor: Genesis, addresses: list[Address]
+) -> Genesis:
+    verify_start = functools.partial(verify_successor_start, ChainRules(successor))
+    genesis, attempts = records.read_record(RecordKind.START, verify_start), itertools.count()
+    with publish_file(directory.pause_reason_path, _WAIT_REASON.encode()):
+        while genesis is None:
+            if attempt := next(attempts):
+                logger.log(logging.WARNING if attempt == 1 else logging.DEBUG, "%s", _WAIT_REASON)
+                time.sleep(Backoff().compute_delay(1.0, attempt, MAX_RETRY_SECONDS))
+            genesis = asyncio.run(records.download_record(RecordKind.START, addresses, successor, verify_start))
+    return genesis

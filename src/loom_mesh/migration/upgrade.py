@@ -1,0 +1,107 @@
+"""The one successor of a run that an upgrade has ended, and the proofs of that end and of the successor's start."""
+
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
+from loom_mesh.chain.records import Certificate, Digest, Kind, LedgerEntry, Record, Upgrade, hash_public_key
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import list_ready_nodes
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.errors import ChainError
+from loom_mesh.migration.live import inherit_current_run
+from loom_mesh.migration.successor import create_registry_member, derive_successor
+
+Value = TypeVar("Value")
+
+
+class RunEnd(Record, frozen=True):
+    entry: LedgerEntry
+    encoded_parent_state: bytes
+
+
+class SuccessorStart(Record, frozen=True):
+    """Only the last weights yield `weights_root`. The certificate proves it, since its signature covers the run id."""
+
+    weights_root: Digest
+    certificate: Certificate  # Of the successor's first block.
+
+
+class LastBlock(NamedTuple):
+    parent: ChainState
+    entry: LedgerEntry
+    state: ChainState
+    upgrade: Upgrade
+
+
+class OutdatedLedgerError(ChainError):
+    """Too few signers of the last block are in the registry that this node trusts."""
+
+
+def decode_record(data: bytes, record_type: type[Value]) -> Value:
+    try:
+        return msgspec.msgpack.decode(data, type=record_type)
+    except (UnicodeDecodeError, RecursionError, msgspec.DecodeError) as error:
+        raise ValueError(f"the record is malformed: {error}") from None
+
+
+def encode_run_end(parent: ChainState, entry: LedgerEntry) -> bytes:
+    return msgspec.msgpack.encode(RunEnd(entry, parent.encode_fields()))
+
+
+def verify_run_end(rules: ChainRules, data: bytes, trusted: ChainState | None = None) -> LastBlock:
+    """Raise ValueError unless `data` proves an upgrade. Omit `trusted` only for a record that this node has stored."""
+    end = decode_record(data, RunEnd)
+    entry, parent = end.entry, decode_parent_state(end.entry.block, end.encoded_parent_state)
+    if trusted and not can_skip_to_block(rules, trusted, parent, CertifiedBlock(entry.block, entry.certificate)):
+        raise OutdatedLedgerError(entry.block.epoch, f"the registry of epoch {trusted.epoch} has not certified it")
+    rules.verify_entry(parent, entry)
+    if (state := rules.apply_entry(parent, entry)).upgrade is None:
+        raise ChainError(state.epoch, "the block activates no upgrade")
+    return LastBlock(parent, entry, state, state.upgrade)
+
+
+def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:
+    """Use nothing but the chain: no late proof, loss or current address. `weights_root` is a placeholder."""
+    genesis, state = rules.genesis, last.state
+    inheritance = inherit_current_run(genesis, state)
+    banned_hashes = {account.key_hash for account in inheritance.predecessor.accounts if account.is_banned}
+    founders = [
+        replace(
+            create_registry_member(account.identity, account.profile, genesis.founder_addresses),
+            reachability=account.profile.reachability,
+        )
+        # The last block counts the readiness of its parent, and can withdraw it.
+        for account in map(last.parent.accounts.__getitem__, list_ready_nodes(last.parent, last.upgrade))
+        if hash_public_key(account.identity.public_key) not in banned_hashes
+    ]
+    founder_keys = {member.identity.transport_key for member in founders if member.address}
+    predecessor = replace(
+        inheritance.predecessor,
+        # Too few nodes may have the weights of an adoption that still waits for them.
+        adoption=state.controls.adoption if state.epoch < state.controls.adoption_epoch else None,
+        addresses=tuple(item for item in genesis.founder_addresses.items() if item[0] not in founder_keys),
+    )
+    successor = derive_successor(inheritance._replace(predecessor=predecessor), founders, scheme=rules.scheme)
+    return replace(successor, seed=hash_values("upgrade", genesis.run_id, state.block_hash))
+
+
+def set_weights_root(successor: Genesis, weights_root: bytes) -> Genesis:
+    assert successor.predecessor is not None
+    return replace(successor, predecessor=replace(successor.predecessor, weights_root=weights_root))
+
+
+def verify_successor_start(rules: ChainRules, data: bytes) -> Genesis:
+    """Return `rules.genesis` with the `weights_root` that `data` proves, or raise ValueError."""
+    start = decode_record(data, SuccessorStart)
+    rules = ChainRules(set_weights_root(rules.genesis, start.weights_root), rules.scheme)
+    state, topic = rules.create_initial_state(), start.certificate.topic
+    verifier, quorum = rules.create_verifier(state), compute_quorum(len(state.registry))
+    if topic.kind != Kind.COMMIT or not verifier.verify_certificate(start.certificate, state.registry, quorum):
+        raise ChainError(1, f"the founders have not certified run {rules.genesis.run_id.hex()}")
+    return rules.genesis

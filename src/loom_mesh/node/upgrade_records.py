@@ -1,0 +1,108 @@
+"""The records with which a node follows an upgrade that it has missed: their files, server and download."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Callable, Sequence
+from enum import StrEnum
+from pathlib import Path
+from typing import TypeVar
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.filesystem.directories import create_directory
+from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.interface import Address
+from loom_mesh.network.record_transfer import CHUNK_BYTES, NAME_BYTES, RecordServer, fetch_record
+from loom_mesh.network.udp import UdpSocket
+from loom_mesh.network.wire import count_ip_bytes
+from loom_mesh.node.core import NodeCore
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.storage.files import write_atomic_file
+
+MAX_CAP_SHARE = 1 / 8  # Requests are not authenticated, so they must leave room for the catch-up of members.
+MAX_END_BYTES = 2**26
+PEERS_PER_ROUND = 3
+MAX_RETRY_SECONDS = 120.0  # Between two rounds.
+FIRST_FETCH_TIMEOUT_SECONDS = 30.0
+
+Value = TypeVar("Value")
+
+
+class RecordKind(StrEnum):
+    """The first letters differ, and identify a kind in a request."""
+
+    END = "end"  # A `RunEnd`.
+    DELTA = "delta"  # The parts of the last block's delta, until the successor has a block.
+    START = "start"  # A `SuccessorStart`.
+
+
+class UpgradeRecords:
+    """The records of one ended run."""
+
+    def __init__(self, directory: DataDirectory, run_id: bytes) -> None:
+        self._directory, self._run_prefix = directory, run_id[: NAME_BYTES - 1]
+        self._timeout_seconds = FIRST_FETCH_TIMEOUT_SECONDS
+
+    def get_path(self, kind: RecordKind) -> Path:
+        return self._directory.upgrades_path / f"{self._run_prefix.hex()}.{kind}"
+
+    def read_record(self, kind: RecordKind, decode: Callable[[bytes], Value]) -> Value | None:
+        """Return None if the file is missing, or `decode` raises ValueError."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            return decode(self.get_path(kind).read_bytes())
+        return None
+
+    def write_record(self, kind: RecordKind, data: bytes) -> None:
+        create_directory(self._directory.upgrades_path)
+        write_atomic_file(self.get_path(kind), data)
+
+    async def download_record(
+        self, kind: RecordKind, addresses: Sequence[Address], genesis: Genesis, decode: Callable[[bytes], Value]
+    ) -> Value | None:
+        """Ask a few random peers, and store the first record for which `decode` raises no ValueError."""
+        name, max_bytes = self._run_prefix + kind[0].encode(), MAX_END_BYTES + genesis.plan.traffic_cap_bytes
+        for address in random.sample(addresses, min(PEERS_PER_ROUND, len(addresses))):
+            try:
+                data = await asyncio.wait_for(fetch_record(address, name, max_bytes), self._timeout_seconds)
+            except TimeoutError:  # Either this peer stalls the transfer, or every peer needs longer.
+                self._timeout_seconds *= 2
+                continue
+            with contextlib.suppress(ValueError):
+                if data:
+                    value = await asyncio.to_thread(decode, data)
+                    await asyncio.to_thread(self.write_record, kind, data)
+                    return value
+        return None
+
+
+class UpgradeRecordServer:
+    """Serves the records of every run that the directory has seen end, from bytes that the node's cap has spare."""
+
+    def __init__(self, directory: DataDirectory, core: NodeCore, endpoint: Endpoint, udp_socket: UdpSocket) -> None:
+        self._directory, self._core, self._endpoint, self._socket = directory, core, endpoint, udp_socket
+        self._server = RecordServer(self._read_chunk)
+        self._window_start_time, self._window_bytes = core.outbox.time(), 0
+
+    def handle_request(self, request: bytes, address: Address) -> None:
+        local, now = self._core.local, self._core.outbox.time()
+        if now > self._window_start_time + local.timing.epoch_seconds:
+            self._window_start_time, self._window_bytes = now, 0
+        is_idle = local.state.is_finished or self._endpoint.budget.is_extended()
+        has_spare_bytes = is_idle or self._endpoint.budget.count_spare_bytes() > CHUNK_BYTES
+        has_quota = has_spare_bytes and self._window_bytes < MAX_CAP_SHARE * local.plan.traffic_cap_bytes
+        if (reply := self._server.create_reply(request, address, has_quota)) is None:
+            return
+        self._socket.send_datagram(reply, address)
+        if len(reply) > len(request):  # Anyone can cause the other replies, so they must not spend the budget.
+            self._window_bytes += count_ip_bytes(request, address) + count_ip_bytes(reply, address)
+            self._endpoint.received_bytes += count_ip_bytes(request, address)
+            self._endpoint.sent_bytes += count_ip_bytes(reply, address)
+
+    def _read_chunk(self, name: bytes, offset: int) -> tuple[int, bytes] | None:
+        records = UpgradeRecords(self._directory, name)
+        for kind in (kind for kind in RecordKind if name.endswith(kind[0].encode())):
+            with contextlib.suppress(OSError), records.get_path(kind).open("rb") as file:
+                file.seek(offset)
+                data = file.read(CHUNK_BYTES)
+                return file.seek(0, 2), data
+        return None

@@ -1,0 +1,108 @@
+"""The last block of an upgraded run determines its successor, and no peer can forge the proofs of either."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.records import (
+    AdoptWeights,
+    Aggregate,
+    Certificate,
+    Kind,
+    Presence,
+    Profile,
+    Steering,
+    Topic,
+    Upgrade,
+)
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
+from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.signatures import BLS
+from loom_mesh.migration.upgrade import (
+    OutdatedLedgerError,
+    SuccessorStart,
+    derive_upgraded_genesis,
+    encode_run_end,
+    set_weights_root,
+    verify_run_end,
+    verify_successor_start,
+)
+
+NAMES = ("ada", "bob", "cyd", "dee", "eve", "fay", "gus")
+
+
+def create_steering(chain, change):
+    steering = Steering(chain.tip.state.steering_count + 1, 0, change)
+    signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
+    return replace(steering, signatures=((0, signature),))
+
+
+def create_presence(chain, node_id, protocol_version):
+    presence = Presence(node_id, chain.tip.state.epoch, b"", Profile(protocol_version=protocol_version))
+    message = build_operation_message(chain.genesis.run_id, presence)
+    return replace(presence, signature=chain.keys[node_id].sign_message(message))
+
+
+def encode_latest_block(chain, epoch=None):
+    epoch = epoch or chain.tip.state.epoch
+    return encode_run_end(chain.tips[epoch - 1].state, chain.archive.read_entry(epoch))
+
+
+@pytest.fixture
+def ended_chain(create_stored_chain):
+    """An adoption is pending, node 0 is not ready, and node 1 withdraws its readiness in the last block."""
+    chain = create_stored_chain(names=NAMES, audit_fraction=0.0).append_epochs(1)
+    chain.append_epoch(body=(create_steering(chain, AdoptWeights(1, chain.archive.read_weights_root(1))),))
+    presences = [create_presence(chain, node_id, 4) for node_id in range(1, len(NAMES))]
+    chain.append_epoch(body=(create_steering(chain, Upgrade(4, "9.1")), *presences))
+    chain.append_epoch(body=(create_presence(chain, 1, 0),))
+    return chain
+
+
+def derive_genesis(chain):
+    rules = chain.archive.rules
+    return derive_upgraded_genesis(rules, verify_run_end(rules, encode_latest_block(chain), chain.tips[0].state))
+
+
+def test_founders_are_the_nodes_that_the_last_block_counted(ended_chain):
+    successor = derive_genesis(ended_chain)
+    assert tuple(member.identity.name for member in successor.members) == NAMES[1:]
+    assert successor.founder_addresses == ended_chain.genesis.founder_addresses
+    assert (successor.predecessor.adoption, successor.inherited_state.is_finished) == (None, False)
+    assert derive_genesis(ended_chain).run_id == successor.run_id
+
+
+def test_run_end_needs_an_upgrade_and_the_signatures_of_the_trusted_registry(ended_chain):
+    rules, trusted, data = ended_chain.archive.rules, ended_chain.tips[0].state, encode_latest_block(ended_chain)
+    with pytest.raises(ValueError, match="activates no upgrade"):
+        verify_run_end(rules, encode_latest_block(ended_chain, epoch=3), trusted)
+    strangers = [replace(item, identity=replace(item.identity, public_key=bytes(48))) for item in trusted.accounts]
+    with pytest.raises(OutdatedLedgerError):
+        verify_run_end(rules, data, replace(trusted, accounts=tuple(strangers)))
+    for index in range(0, len(data), 11):
+        with pytest.raises(ValueError):
+            verify_run_end(rules, data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :], trusted)
+
+
+@pytest.mark.parametrize(
+    ("claimed_root", "signer_count", "kind"),
+    [
+        (b"r" * 32, 5, Kind.COMMIT),
+        (b"x" * 32, 5, Kind.COMMIT),
+        (b"r" * 32, 4, Kind.COMMIT),
+        (b"r" * 32, 5, Kind.PREPARE),
+    ],
+)
+def test_weights_root_needs_a_commit_certificate_of_the_founders(ended_chain, claimed_root, signer_count, kind):
+    successor = set_weights_root(derived := derive_genesis(ended_chain), b"r" * 32)
+    message = build_vote_message(successor.run_id, topic := Topic(kind, 1), digest := bytes(32))
+    signature = BLS.combine_signatures([key.sign_message(message) for key in ended_chain.keys[1 : 1 + signer_count]])
+    certificate = Certificate(topic, digest, Aggregate(encode_mask(2**signer_count - 1), signature))
+    data = msgspec.msgpack.encode(SuccessorStart(claimed_root, certificate))
+    if (claimed_root, signer_count, kind) == (b"r" * 32, 5, Kind.COMMIT):
+        assert verify_successor_start(ChainRules(derived), data) == successor
+    else:
+        with pytest.raises(ValueError, match="the founders have not certified"):
+            verify_successor_start(ChainRules(derived), data)
