@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 import loom_mesh
 from loom_mesh import PROTOCOL_VERSION
@@ -20,6 +21,7 @@ from loom_mesh.chain.records import Join, LedgerEntry, Presence, list_part_diges
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.known_mesh import _add_checksum, read_known_mesh
 from loom_mesh.storage.archive import Archive
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(sys.platform == "win32", reason="the builds are shell scripts")]
@@ -196,7 +198,8 @@ def remove_last_block(name):
         store.delete_blobs(list_part_digests(entry.manifest))
         if epoch in store.list_snapshots():
             store.delete_snapshot(epoch)
-    directory.known_mesh_path.unlink()
+    known = replace(read_known_mesh(directory), epoch=epoch - 1, block_hash=entry.block.parent_hash)
+    directory.known_mesh_path.write_bytes(msgspec.json.encode(_add_checksum(known)))
     shutil.rmtree(directory.upgrades_path, ignore_errors=True)
 
 

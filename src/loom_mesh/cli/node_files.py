@@ -161,6 +161,9 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
             raise ValueError(
                 f"{arguments.ticket} is for run {files.genesis.run_id.hex()}, which --genesis does not continue"
             )
+        if stored_genesis and stored_genesis.predecessor:  # A migration has stored later peers than the ticket's.
+            stored_peers = _read_stored_file(_get_peers_path(directory), PeerList) or PeerList()
+            files = files._replace(peers=PeerList(tuple(dict.fromkeys([*files.peers.entries, *stored_peers.entries]))))
     elif genesis:
         ticket = _read_stored_file(directory.ticket_path, Ticket)
         files = RunFiles(genesis, ticket, _read_stored_file(_get_peers_path(directory), PeerList) or PeerList())
