@@ -1,5 +1,8 @@
 """The last block of an upgraded run determines its successor, and no peer can forge the proofs of either."""
 
+import argparse
+import shutil
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -19,6 +22,9 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.migration import upgrade
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
 from loom_mesh.migration.upgrade import (
     OutdatedLedgerError,
@@ -29,6 +35,14 @@ from loom_mesh.migration.upgrade import (
     verify_run_end,
     verify_successor_start,
 )
+from loom_mesh.node import first_start
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.key_file import create_key_file, read_key_file
+from loom_mesh.node.releases import ActiveRelease, Release, write_release_file
+from loom_mesh.node.upgrade_records import RecordKind, UpgradeRecords
+from loom_mesh.node.vote_store import create_initial_log
+from loom_mesh.storage.interface import VOTE_LOG_KEY
 
 NAMES = ("ada", "bob", "cyd", "dee", "eve", "fay", "gus")
 
@@ -106,3 +120,39 @@ def test_weights_root_needs_a_commit_certificate_of_the_founders(ended_chain, cl
     else:
         with pytest.raises(ValueError, match="the founders have not certified"):
             verify_successor_start(ChainRules(derived), data)
+
+
+def prepare_takeover(chain, node_id):
+    """Leave the directory of a node that has never missed a vote as its old release does."""
+    directory = chain.directory
+    chain.archive.store.close()
+    create_key_file(directory.key_path, hash_values("stored chain", node_id))
+    with directory.open_store() as store:
+        create_initial_log(store)
+        first_start._write_origin(directory, store.directory, first_start._INITIAL_LOG)
+    release = Release("loom", "9.1", 4)
+    write_release_file(directory.active_release_path, ActiveRelease(release, chain.genesis.seed, ()))
+
+
+def has_log_after_upgrade(directory):
+    arguments = argparse.Namespace(training_data=None, device="numpy", threads=None, peer=[])
+    upgrade.complete_upgrade(directory, NodeKey(read_key_file(directory.key_path)), arguments)
+    with directory.open_store(read_only=True) as store:
+        return store.read_record(VOTE_LOG_KEY) is not None
+
+
+@pytest.mark.parametrize(("node_id", "is_founder"), [(2, True), (0, False)])
+def test_only_the_original_directory_of_a_founder_gets_a_vote_log_once(
+    ended_chain, monkeypatch, tmp_path, node_id, is_founder
+):
+    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 4)
+    directory = ended_chain.directory
+    UpgradeRecords(directory, ended_chain.genesis.run_id).write_record(RecordKind.END, encode_latest_block(ended_chain))
+    prepare_takeover(ended_chain, node_id)
+    copy = DataDirectory(shutil.copytree(directory.path, tmp_path / "copy"))
+    assert (has_log_after_upgrade(copy), has_log_after_upgrade(directory)) == (False, is_founder)
+    assert read_genesis(copy) == (successor := read_genesis(directory)) and successor.predecessor
+
+    shutil.rmtree(directory.store_path)
+    DataDirectory(directory.path, ended_chain.genesis.run_id).genesis_path.replace(directory.genesis_path)
+    assert not has_log_after_upgrade(directory) and read_genesis(directory) == successor

@@ -10,6 +10,7 @@ import socket
 import struct
 from collections.abc import Callable
 
+from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
 
 MAGIC = b"\xffloomrec"
@@ -17,6 +18,7 @@ NAME_BYTES = 9
 CHUNK_BYTES = 1100
 REPLY_TIMEOUT_SECONDS = 1.0
 MAX_ATTEMPT_COUNT = 3
+_BACKOFF = Backoff(max_exponent=4)
 
 # Magic, name, cookie, offset, and in a reply the record's size. A reply with data has it after this header.
 _HEADER = struct.Struct(f">{len(MAGIC)}s{NAME_BYTES}s8sII")
@@ -50,7 +52,7 @@ def is_record_request(data: bytes) -> bool:
 
 async def fetch_record(address: Address, name: bytes, max_bytes: int) -> bytes | None:
     """Return None if the node is silent, lacks the record or exceeds `max_bytes`. The caller limits the duration."""
-    record, cookie = bytearray(), bytes(8)
+    record, cookie, throttle_count = bytearray(), bytes(8), 0
     try:
         with socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
             udp_socket.setblocking(False)
@@ -61,8 +63,9 @@ async def fetch_record(address: Address, name: bytes, max_bytes: int) -> bytes |
                 record += reply[_HEADER.size :]
                 if record_bytes > max_bytes or len(record) >= record_bytes:
                     return bytes(record) if len(record) == record_bytes <= max_bytes else None
-                if is_throttled or not any(cookie):
-                    await asyncio.sleep(REPLY_TIMEOUT_SECONDS)
+                throttle_count = throttle_count + 1 if is_throttled or not any(cookie) else 0
+                if throttle_count:
+                    await asyncio.sleep(_BACKOFF.compute_delay(REPLY_TIMEOUT_SECONDS, throttle_count - 1))
     except OSError:  # The port is closed, or this machine has no route to the address.
         pass
     return None
