@@ -19,7 +19,7 @@ from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import ChangeTraining, Identity, hash_public_key
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.cli.invitations import parse_line
+from loom_mesh.cli.invitation_line import parse_line
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.membership.proofs import iterate_late_proofs

@@ -21,7 +21,7 @@ from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.admit import list_ticket_peers
 from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.files import write_json
-from loom_mesh.cli.invitations import InvitationLine, redeem_invitation
+from loom_mesh.cli.invitation_line import InvitationLine, redeem_invitation
 from loom_mesh.cli.node_files import PeerList, RunFiles, check_admission, list_bootstrap_peers, read_run_files
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey

@@ -1,15 +1,18 @@
 """Print the verified credit of each key as CSV: the updates that the blocks of a range of epochs credited."""
 
 import argparse
-import csv
 import re
 import sys
 from typing import NamedTuple
 
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.run_readers import verify_block_hash
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.records import hash_public_key
-from loom_mesh.cli.formatting import escape_text
+from loom_mesh.cli.csv_output import print_csv
+from loom_mesh.cli.formatting import print_warning
 from loom_mesh.cli.options import add_source_options, parse_count, parse_path
+from loom_mesh.cli.recruiting.invitation_file import InvitationRecord, add_invitation_file_option, read_records
 from loom_mesh.cli.sources import (
     open_untrusted_source,
     read_run_id,
@@ -19,9 +22,6 @@ from loom_mesh.learning.data.urls import is_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.stored_runs.interface import CreditView
 
-# A spreadsheet would evaluate a cell that starts here. In many locales, it splits cells at semicolons.
-_FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')
-
 
 class _CreditRange(NamedTuple):
     run_id: str
@@ -29,6 +29,7 @@ class _CreditRange(NamedTuple):
     last_hash: bytes
     accounts: list[CreditView]
     earlier_accounts: list[CreditView]  # Before the first epoch.
+    admission_ids: dict[str, str]  # By key hash. Only for labels, and empty in a run of an earlier release.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,9 +37,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--first-epoch", type=parse_count, metavar="N", help="default: all, with inherited credit")
     parser.add_argument("--last-epoch", type=parse_count, metavar="N", help="default: the source's latest")
     parser.add_argument("--key", type=_parse_public_key, metavar="HEX", help="print only this public key's row")
+    parser.add_argument("--labels", action="store_true", help="add a column with the label of each key's invitation")
+    add_invitation_file_option(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    arguments.labels |= bool(arguments.invitation_file)
+    records = read_records(arguments.invitation_file) if arguments.labels else []
     successor_id = None if arguments.run_id else _find_successor_id(arguments)
     credit = _read_credit(arguments)
     if successor_id not in (None, credit.run_id):  # The run that it continues has been verified first.
@@ -51,14 +56,23 @@ def run_command(arguments: argparse.Namespace) -> int:
     ):
         raise ValueError(f"--key {arguments.key[:8].hex()}... has no account at {last_epoch=}")
     print(f"Credit at epoch {last_epoch}, hash {credit.last_hash.hex()}", file=sys.stderr)
-    writer = csv.writer(sys.stdout, lineterminator="\n")
-    writer.writerow(["key_hash", "public_key", "name", "credit", "is_banned"])
+    labels = _match_labels(credit, records) if arguments.labels else {}
+    rows = []
     for account in accounts:
-        name = escape_text(account.name)
         count = account.credit - earlier_credits.get(account.key_hash, 0)
-        name = _FORMULA_START.sub("'", name)
-        writer.writerow([account.key_hash, account.public_key, name, count, str(account.is_banned).lower()])
+        row: list[str | int] = [account.key_hash, account.public_key, account.name, count, account.is_banned]
+        rows.append([*row, labels.get(account.key_hash, "")] if arguments.labels else row)
+    print_csv(["key_hash", "public_key", "name", "credit", "is_banned", *["label"] * arguments.labels], rows)
     return 0
+
+
+def _match_labels(credit: _CreditRange, records: list[InvitationRecord]) -> dict[str, str]:
+    """Return the labels by key hash."""
+    by_admission_id = {record.admission_id: record.label for record in records if record.label}
+    labels = {key: by_admission_id[item] for key, item in credit.admission_ids.items() if item in by_admission_id}
+    if not labels:
+        print_warning(f"no account of run {credit.run_id} has joined with a labelled invitation")
+    return labels
 
 
 def _read_credit(arguments: argparse.Namespace) -> _CreditRange:
@@ -67,8 +81,14 @@ def _read_credit(arguments: argparse.Namespace) -> _CreditRange:
         if first_epoch and first_epoch > last_epoch:
             raise ValueError(f"{first_epoch=} is after {last_epoch=}")
         last_hash, accounts = verify_block_hash(reader, last_epoch), reader.verify_credits(last_epoch)
+        admission_ids = {}
+        if arguments.labels and isinstance(reader, LiveReader):
+            all_accounts = list_all_accounts(reader.verify_state(last_epoch))
+            admission_ids = {account.key_hash.hex(): account.admission_id.hex() for account in all_accounts}
         earlier_accounts = reader.verify_credits(first_epoch - 1, has_late_proofs=False) if first_epoch else []
-        return _CreditRange(reader.header.run_id.hex(), last_epoch, last_hash, accounts, earlier_accounts)
+        return _CreditRange(
+            reader.header.run_id.hex(), last_epoch, last_hash, accounts, earlier_accounts, admission_ids
+        )
 
 
 def _find_successor_id(arguments: argparse.Namespace) -> str | None:

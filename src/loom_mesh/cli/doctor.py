@@ -23,7 +23,7 @@ from loom_mesh.cli import resources
 from loom_mesh.cli.data_copies import read_stored_state, verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
-from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
+from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.node_files import (
     PeerList,
     RunFiles,

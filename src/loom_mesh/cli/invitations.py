@@ -1,107 +1,63 @@
-"""The one-line form of an invitation, and its redemption for a node's key."""
+"""Print each invitation of `loom invite` as CSV, with its label, its status on the verified chain and its key."""
 
 import argparse
-import base64
-import os
-import zlib
-from typing import Any
+import collections
+import sys
+from typing import Literal
 
-import msgspec
-
-from loom_mesh.api.http_client import MAX_JSON_BYTES, fetch_json
-from loom_mesh.chain.admission import Invitation, Ticket
+from loom_mesh.audit.summaries import list_credits
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Digest, Identity, Index, PublicKey, Record
-from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, is_earlier_version
-from loom_mesh.cli.keygen import create_identity
-from loom_mesh.cli.node_files import PeerList, RunFiles, transfer_ticket
-from loom_mesh.cli.options import parse_path
-from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
-from loom_mesh.stored_runs.interface import decode_genesis
+from loom_mesh.chain.records import hash_public_key
+from loom_mesh.chain.state import ChainState
+from loom_mesh.cli.admit import open_operator_source
+from loom_mesh.cli.csv_output import print_csv
+from loom_mesh.cli.options import add_source_options
+from loom_mesh.cli.recruiting.invitation_file import InvitationRecord, add_invitation_file_option, read_records
+from loom_mesh.cli.sources import select_epoch
 
-LINE_PREFIX = "loom1-"  # The digit is the version of the format.
-
-
-class InvitationLine(Record, frozen=True):
-    run_id: Digest
-    invitation: Invitation
-    issuer: PublicKey
-    trusted_epoch: Index
-    trusted_hash: Digest
-    peers: PeerList
-    genesis: Any  # Of any version, or the URL of a node that serves it.
+COLUMNS = ("invitation_id", "label", "status", "expiry_epoch", "key_hash", "name")
 
 
-def format_line(line: InvitationLine) -> str:
-    return LINE_PREFIX + base64.urlsafe_b64encode(zlib.compress(msgspec.msgpack.encode(line))).decode().rstrip("=")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_source_options(parser)
+    add_invitation_file_option(parser)
 
 
-def parse_line(text: str) -> InvitationLine:
-    """`text` is an invitation, which a mail program may have wrapped, or the path of a file with one."""
-    if os.path.isfile(path := parse_path(text)):
-        try:
-            text = path.read_text(encoding="utf-8-sig")
-        except UnicodeDecodeError:
-            raise ValueError(f"the invitation file {path} is not UTF-8 text; save it as UTF-8") from None
-    if (count := (text := "".join(text.split())).count(LINE_PREFIX)) != 1 or not text.startswith(LINE_PREFIX):
-        expected = f"one invitation that starts with {LINE_PREFIX!r}, or an existing file with one"
-        raise ValueError(f"expected {expected}; found {count}")
-    decompressor = zlib.decompressobj()
-    try:
-        data = decompressor.decompress(base64.urlsafe_b64decode(text.removeprefix(LINE_PREFIX) + "=="), MAX_JSON_BYTES)
-        if not decompressor.eof:
-            raise ValueError("it is truncated")
-        return msgspec.msgpack.decode(data, type=InvitationLine)
-    except (ValueError, zlib.error, msgspec.DecodeError) as error:
-        raise ValueError(f"the invitation is damaged ({error}); copy the whole line again") from None
-
-
-def add_invitation_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--invitation", metavar="LINE", help="from `loom invite`, or a file with it; creates a missing key"
-    )
-    parser.add_argument("--name", help="public name of a key that --invitation creates (default: derived from the key)")
-
-
-def read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> InvitationLine | None:
-    """With an invitation, also create the key if `directory` has none."""
-    invitation = parse_line(arguments.invitation) if arguments.invitation else None
-    if invitation and not directory.key_path.exists():
-        create_identity(directory, arguments.name)
-    elif arguments.name and not invitation:
-        raise ValueError("--name needs --invitation; otherwise `loom keygen --name` sets the name")
-    return invitation
-
-
-def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | None) -> RunFiles:
-    """`stored` is the run of the directory or of `--genesis`, so a restart does not depend on the invitation's URL."""
-    genesis = stored.genesis if stored else _load_genesis(line)
-    proof = line.invitation.sign_identity(line.run_id, Identity(key.public_key, key.transport_key, ""))
-    fields = line.run_id, key.public_key, line.invitation.admission, line.trusted_epoch, line.trusted_hash
-    ticket = Ticket(*fields, invitation=proof, issuer=line.issuer)
-    if genesis.run_id == line.run_id:
-        return RunFiles(genesis, ticket, line.peers)
-    if stored and line.run_id in dict(genesis.invitation_runs):
-        return stored._replace(ticket=transfer_ticket(ticket, genesis))
-    if stored and line.run_id in genesis.ancestor_run_ids:  # A container's command always has the option.
-        return stored
-    raise ValueError(
-        f"the invitation is for run {line.run_id.hex()}; if that succeeds the stored run, follow it with "
-        "`loom migrate --genesis`, and otherwise use another --data-directory"
-    )
-
-
-def _load_genesis(line: InvitationLine) -> Genesis:
-    advice = f"also name its successor: {SUCCESSOR_OPTIONS}"
-    encoded = line.genesis if isinstance(line.genesis, str) else msgspec.json.encode(line.genesis)
-    if isinstance(encoded, str):
-        encoded = bytes(fetch_json(encoded, "/v1/genesis", msgspec.Raw))
-    if is_earlier_version(decode_genesis(encoded, GenesisHeader).version):
-        raise ValueError(f"the invitation is for a run of an earlier release; {advice}")
-    if (genesis := decode_genesis(encoded, Genesis)).run_id != line.run_id:
-        raise ValueError(
-            f"the invitation is for run {line.run_id.hex()}, but its URL serves run {genesis.run_id.hex()}; "
-            f"if the run was migrated, {advice}"
+def run_command(arguments: argparse.Namespace) -> int:
+    records, run_id = read_records(arguments.invitation_file), arguments.run_id and arguments.run_id.lower()
+    with open_operator_source(arguments.source, run_id, arguments.trusted_checkpoint) as reader:
+        genesis, state = reader.genesis, reader.verify_state(select_epoch(reader, None))
+    admission_ids = (account.admission_id.hex() for account in list_all_accounts(state))
+    accounts = dict(zip(admission_ids, list_credits(state), strict=True))
+    rows: list[tuple[str | int, ...]] = []
+    for record in records:
+        account, expiry_epoch = accounts.get(record.admission_id), _find_expiry_epoch(genesis, record)
+        status = "used" if account else _get_unredeemed_status(state, record, expiry_epoch)
+        key_cells = (account.key_hash, account.name) if account else ("", "")
+        rows.append(
+            (record.invitation_id, record.label, status, "" if expiry_epoch is None else expiry_epoch, *key_cells)
         )
-    return genesis
+    counts = collections.Counter(row[COLUMNS.index("status")] for row in rows)
+    summary = ", ".join(f"{count} {status}" for status, count in counts.items())
+    print(f"Invitations at epoch {state.epoch}, hash {state.block_hash.hex()}: {summary or 'none'}", file=sys.stderr)
+    print_csv(COLUMNS, rows)
+    return 0
+
+
+def _find_expiry_epoch(genesis: Genesis, record: InvitationRecord) -> int | None:
+    """In the epoch numbers of `genesis`. None if that run does not accept the invitations of the record's run."""
+    epoch_offset = dict(genesis.invitation_runs).get(bytes.fromhex(record.run_id))
+    return None if epoch_offset is None else record.expiry_epoch - epoch_offset
+
+
+def _get_unredeemed_status(
+    state: ChainState, record: InvitationRecord, expiry_epoch: int | None
+) -> Literal["other_run", "expired", "revoked", "unused"]:
+    """The chain drops a revocation at the expiry. A rotation of the admission key revokes all of its invitations."""
+    if expiry_epoch is None:
+        return "other_run"
+    if state.epoch > expiry_epoch:
+        return "expired"
+    is_rotated = record.issuer_hash != hash_public_key(state.authority.admission_key).hex()
+    return "revoked" if is_rotated or bytes.fromhex(record.invitation_id) in state.used_invitations else "unused"

@@ -1,13 +1,27 @@
 """Print single-use invitations, one per line. A volunteer joins with `loom node --invitation LINE`."""
 
 import argparse
+import collections
 import secrets
+from pathlib import Path
+
+from tqdm import tqdm
 
 from loom_mesh.chain.admission import create_invitation
 from loom_mesh.cli.admit import add_issuer_options, list_ticket_peers, read_issuer
-from loom_mesh.cli.invitations import InvitationLine, format_line
+from loom_mesh.cli.csv_output import print_csv
+from loom_mesh.cli.formatting import describe_error, print_warning
+from loom_mesh.cli.invitation_line import InvitationLine, format_line
 from loom_mesh.cli.node_files import PeerList
-from loom_mesh.cli.options import parse_count
+from loom_mesh.cli.options import parse_count, parse_path
+from loom_mesh.cli.recruiting.invitation_file import (
+    INVITATION_FILE_NAME,
+    InvitationRecord,
+    append_records,
+    create_record,
+    normalize_label,
+)
+from loom_mesh.cli.recruiting.label_csv import read_labels
 from loom_mesh.crypto.keys import SECRET_BYTES
 from loom_mesh.learning.data.urls import is_url
 
@@ -16,7 +30,13 @@ MAX_EXPIRY_EPOCH = 2**31 - 1
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--count", type=parse_count, default=1, metavar="N", help="number of invitations (default: 1)")
+    parser.add_argument("--count", type=parse_count, default=1, metavar="N", help="invitations per label (default: 1)")
+    labels = parser.add_mutually_exclusive_group()
+    labels.add_argument("--label", metavar="TEXT", help=f"the recipient; stored only in {INVITATION_FILE_NAME}")
+    labels.add_argument(
+        "--labels", type=parse_path, metavar="FILE", help="a CSV file with a row per recipient; the output is CSV too"
+    )
+    parser.add_argument("--label-column", default="label", metavar="NAME", help="of --labels (default: label)")
     parser.add_argument(
         "--valid-epochs",
         type=parse_count,
@@ -33,11 +53,38 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     if arguments.genesis_url and not is_url(arguments.genesis_url):
         raise ValueError("--genesis-url must start with http:// or https://")
+    if arguments.labels:
+        labels = read_labels(arguments.labels, arguments.label_column)
+    else:
+        labels = ["" if arguments.label is None else normalize_label(arguments.label)]
     genesis, state, key = read_issuer(arguments)
     peers = PeerList(list_ticket_peers(genesis, state, arguments.source).entries[:MAX_PEER_COUNT])
     expiry_epoch = min(state.epoch + arguments.valid_epochs, MAX_EXPIRY_EPOCH)
     shared_fields = key.public_key, state.epoch, state.block_hash, peers, arguments.genesis_url or genesis
-    for _ in range(arguments.count):
+    lines, records = [], []
+    for label in tqdm([item for item in labels for _ in range(arguments.count)], "Signing", leave=False, disable=None):
         invitation = create_invitation(genesis.run_id, key, secrets.token_bytes(SECRET_BYTES), expiry_epoch)
-        print(format_line(InvitationLine(genesis.run_id, invitation, *shared_fields)))
+        lines.append(InvitationLine(genesis.run_id, invitation, *shared_fields))
+        records.append(create_record(lines[-1], label))
+    _store_records(arguments.run_directory / INVITATION_FILE_NAME, records, arguments.count)
+    if arguments.labels:
+        print_csv(["label", "invitation"], zip((item.label for item in records), map(format_line, lines), strict=True))
+    else:
+        for line in lines:
+            print(format_line(line))
     return 0
+
+
+def _store_records(path: Path, records: list[InvitationRecord], count_per_label: int) -> None:
+    """Invitations without a label are also issued from a read-only run directory."""
+    labels = {record.label for record in records} - {""}
+    try:
+        earlier_records = append_records(path, records)
+    except OSError as error:
+        if labels:
+            raise
+        print_warning(f"`loom invitations` will not list these invitations: {describe_error(error)}")
+        return
+    counts = collections.Counter(record.label for record in (*earlier_records, *records))
+    if repeated := sorted(label for label in labels if counts[label] > count_per_label):
+        print_warning(f"{len(repeated)} labels have received invitations more than once, such as {repeated[0]!r}")

@@ -16,7 +16,7 @@ from logging.handlers import QueueHandler, QueueListener
 from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus
 from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
-from loom_mesh.cli.invitations import add_invitation_options, read_invitation, redeem_invitation
+from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.main import is_interruption
 from loom_mesh.cli.node_files import (
     add_node_options,

@@ -26,7 +26,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.steering import compute_retention_end
 from loom_mesh.cli.admit import read_latest_state
 from loom_mesh.cli.files import convert_document, parse_toml, read_json
-from loom_mesh.cli.invitations import parse_line
+from loom_mesh.cli.invitation_line import parse_line
 from loom_mesh.cli.options import add_data_option, parse_count, parse_index, parse_path
 from loom_mesh.cli.run_checks import check_same_tokenizer, pin_usable_data
 from loom_mesh.crypto.keys import derive_update_key
