@@ -58,6 +58,8 @@ def schedule_adoption(monkeypatch, **mesh_options):
 
 def test_node_downloads_adopted_weights_in_a_run_that_ends_before_the_next_snapshot(monkeypatch):
     simulation = schedule_adoption(monkeypatch, final_epoch=ADOPTION_EPOCH + 2)
+    # Blocks without tasks can follow until the credit is settled, and must not bring a snapshot either.
+    monkeypatch.setattr(type(simulation.hosts[0].process.core.archive.layout), "is_snapshot_due", lambda *_: False)
     host = simulation.hosts[0]
     assert simulation.run_until(lambda: host.process.core.tip.state.is_finished, 3000)
     assert host.disk.list_snapshots() == [SOURCE_EPOCH, 32]
