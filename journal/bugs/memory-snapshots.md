@@ -22,6 +22,7 @@ It is now checked too.
 
 **Cost.** A node that was suspended for over 10 s shows `syncing`, and votes two round trips later. A mesh that was suspended as a
 whole resumes like one that has restarted.
+On four real processes, each had caught up 0.5 to 0.7 s after a pause of 15 s.
 
 **Not covered.** A guest whose clocks both continue from the snapshot sees no gap until its wall clock is corrected, and can sign before
 that. Neither is a restore within 10 s detected. The limits of the check itself remain.
