@@ -139,6 +139,12 @@ def test_summary_with_an_altered_field_is_refused(field):
     assert run_summary.open_summary(msgspec.msgpack.encode(altered), end, MemoryStore()) is None
 
 
+@pytest.mark.parametrize("prefix", [b"\x93\xc4\x00", b"\x81\xa1x"], ids=["block", "genesis"])
+def test_deeply_nested_summary_is_refused(prefix):
+    end = RunLink(bytes(32), 1, bytes(32), bytes(32), False, 0, b"")
+    assert run_summary.open_summary(prefix + b"\x91" * 100_000 + b"\xc0\x90", end, MemoryStore()) is None
+
+
 def test_summary_that_release_0_3_0_has_stored_opens(tmp_path):
     directory = DataDirectory(shutil.copytree(RELEASED_RUNS / "successor/node0", tmp_path / "node"))
     with open_stored_run(directory) as successor:

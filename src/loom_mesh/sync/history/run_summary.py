@@ -61,7 +61,10 @@ def create_summary(reader: RunReader, end: RunLink) -> bytes | None:
 
 def open_summary(data: bytes, end: RunLink, store: Store, scheme: SignatureScheme = BLS) -> OpenedRun | None:
     """Return None unless `data` describes the run that `end` names."""
-    summary = decode_value(data, _RunSummary) or _RunSummary(data)  # Release 0.3.0 stored a bare genesis too.
+    try:
+        summary = decode_value(data, _RunSummary) or _RunSummary(data)  # Release 0.3.0 stored a bare genesis too.
+    except RecursionError:  # `last_block` has no type that bounds its depth.
+        return None
     if (reader := open_identified_run(summary.genesis, end.run_id, store, scheme)) is None:
         return None
     if not reader.header.has_state_roots:
