@@ -17,4 +17,7 @@
 A second vote that arrived after the certificate was at first not compared. Aggregators now retain the votes of 16 epochs, and verify
 a late one only if it conflicts. Two votes that reach no common aggregator stay unnoticed, and count towards different certificates.
 
+Evidence went only to the leaders of view 0 and of the current view. After four epochs with failed views in a row, a ban took six epochs (simulated).
+Evidence of a double vote now also goes to the next two leaders.
+
 **Test.** `tests/consensus/test_double_votes.py`, which also records every signature during 900 restarts beside a hostile node.

@@ -67,6 +67,17 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_frac
     assert max(window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
+def drop_locks_of_epoch_8(monkeypatch, view_count):
+    accept_certificate = Consensus._accept_certificate
+
+    def drop_early_locks(consensus, certificate, sender=None):
+        topic = certificate.topic
+        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= view_count:
+            accept_certificate(consensus, certificate, sender)
+
+    monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
+
+
 @pytest.mark.parametrize(
     ("outbound_only_fraction", "failure_count", "seed", "is_open"),
     [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, False), (0, 6, 1, True), (0.8, 3, 0, True)],
@@ -75,14 +86,7 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     monkeypatch, request, outbound_only_fraction, failure_count, seed, is_open
 ):
     simulation = start_mesh(outbound_only_fraction, seed)
-    accept_certificate = Consensus._accept_certificate
-
-    def drop_early_locks(consensus, certificate, sender=None):
-        topic = certificate.topic
-        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= failure_count * VIEWS_PER_ROUND:
-            accept_certificate(consensus, certificate, sender)
-
-    monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
+    drop_locks_of_epoch_8(monkeypatch, failure_count * VIEWS_PER_ROUND)
     assert simulation.run_to_epoch(9)
     assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
     if is_open:
@@ -111,6 +115,7 @@ def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monke
     assert simulation.run_to_epoch(1)
     monkeypatch.setattr(transition, "append_assignment", assign_attacker)
     monkeypatch.setattr(Assignment, "get_leader", select_attacker)
+    drop_locks_of_epoch_8(monkeypatch, VIEWS_PER_ROUND)  # One of an equivocator's blocks can otherwise get a quorum.
     assert simulation.run_to_epoch(10)
     assert simulation.monitor.chain[8].entry.certificate.topic.index == VIEWS_PER_ROUND
     assert simulation.monitor.records.violations == []
