@@ -5,6 +5,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 ## Voting, locks and views
 
+- [Views that opened 20 s apart delayed a block by 45 s](skewed-views.md)
 - [Double votes were never banned](double-votes.md)
 - [Returning nodes repeated a round that the others had ended](late-view-timers.md)
 - [A block omitted the only group while nodes joined](newcomers-miss-views.md)
