@@ -44,6 +44,10 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 ## Chain and consensus
 
+- [One live protocol](one-live-protocol.md)
+- [One table of open credit](open-credit-table.md)
+- [Audits of merges](merge-audits.md)
+- [The voter and the pacemaker](voter-and-pacemaker.md)
 - [Stored runs behind one reader](stored-runs.md)
 - [Draws that a leader cannot steer](frozen-draws.md)
 - [Departures, expiry and steering](long-run-membership.md)
@@ -61,6 +65,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 ## Exchange and traffic
 
+- [An overlay that keeps the cap by construction](lean-overlay.md)
 - [One traffic budget](traffic-budget.md)
 - [Gossip rounds among many groups](exchange-rounds.md)
 - [Deadlines that a whole group shares](exchange-deadlines.md)
@@ -88,6 +93,9 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 ## Storage and catch-up
 
+- [Replicas of retired runs](retired-run-replicas.md)
+- [A successor for thousands of volunteers](successor-for-volunteers.md)
+- [Upgrades that the nodes perform](automatic-upgrades.md)
 - [Joining without the old ledger](light-client.md)
 - [Old epochs on few nodes](history-replicas.md)
 - [Catching up inside the traffic cap](catch-up.md) †
@@ -96,6 +104,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 ## Runtime and tools
 
+- [The node core as wiring](node-core.md)
+- [Sign-up and credit by person](sign-up.md)
 - [Showing whether the model learns](monitoring.md)
 - [The HTTP API and the commands](http-api.md) †
 - [Keeping a node process light and responsive](node-runtime.md) †
