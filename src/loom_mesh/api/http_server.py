@@ -1,9 +1,9 @@
-"""A read-only HTTP/1.1 server with bounds on connections, request size and time. Each connection has one request."""
+"""An HTTP/1.1 server with bounds on connections, request size and time. Each connection has one request."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from http import HTTPStatus
 from typing import NamedTuple, TypeAlias
@@ -16,7 +16,7 @@ from loom_mesh.network.interface import Address
 logger = logging.getLogger(__name__)
 
 MAX_CONNECTION_COUNT = 64
-MAX_REQUEST_BYTES = 16_384
+MAX_REQUEST_BYTES = 16_384  # For the head, and again for the body.
 REQUEST_TIMEOUT_SECONDS = 10.0
 HALF_CLOSE_TIMEOUT_SECONDS = 10.0  # A client that has only stopped sending looks like one that has disconnected.
 WRITE_TIMEOUT_SECONDS = 30.0  # For each `WRITE_CHUNK_BYTES` of a response.
@@ -28,6 +28,14 @@ _COMMON_HEADERS = [
     ("X-Content-Type-Options", "nosniff"),
     ("Content-Security-Policy", "default-src 'self'; img-src data:"),
 ]
+
+
+class Request(NamedTuple):
+    method: str
+    target: str  # The path with its query.
+    headers: Sequence[tuple[bytes, bytes]]  # With lowercase names.
+    body: bytes
+    client_host: str
 
 
 class BodyStream(NamedTuple):
@@ -42,6 +50,7 @@ class Response:
     status: HTTPStatus = HTTPStatus.OK
     is_temporary: bool = False  # Asks the client to repeat the request.
     file_name: str | None = None  # Under which a browser saves the body.
+    headers: tuple[tuple[str, str], ...] = ()
 
 
 class HttpError(Exception):
@@ -52,15 +61,24 @@ class HttpError(Exception):
 
 # Receives the path with its query, and a stack that is closed once the response has been sent.
 Handler: TypeAlias = Callable[[str, contextlib.AsyncExitStack], Awaitable[Response]]
+RequestHandler: TypeAlias = Callable[[Request, contextlib.AsyncExitStack], Awaitable[Response]]
 
 
 def create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> Response:
     return Response(msgspec.json.encode(value) + b"\n", "application/json", status)
 
 
+def serve_http(handle_target: Handler, address: Address) -> contextlib.AbstractAsyncContextManager[Address]:
+    """Serve a read-only API."""
+    return serve_requests(lambda request, resources: handle_target(request.target, resources), address, "--api")
+
+
 @contextlib.asynccontextmanager
-async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator[Address]:
+async def serve_requests(
+    handle_request: RequestHandler, address: Address, address_option: str, allows_post: bool = False
+) -> AsyncIterator[Address]:
     """Serve until the context exits, and yield the bound address."""
+    methods = ("GET", "HEAD", "POST") if allows_post else ("GET", "HEAD")
     connections: set[asyncio.Task[None]] = set()
     is_stopped = False  # asyncio may deliver a connection that it accepted before `server.close()`.
 
@@ -68,7 +86,7 @@ async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator
         if is_stopped or len(connections) >= MAX_CONNECTION_COUNT:
             writer.transport.abort()
             return
-        task = asyncio.create_task(_serve_connection(handle_request, reader, writer))
+        task = asyncio.create_task(_serve_connection(handle_request, methods, reader, writer))
         connections.add(task)
         task.add_done_callback(connections.discard)
         task.add_done_callback(lambda _: writer.transport.abort())
@@ -76,7 +94,8 @@ async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator
     try:
         server = await asyncio.start_server(accept_connection, *address, limit=MAX_REQUEST_BYTES)
     except OSError as error:
-        raise OSError(f"cannot serve the HTTP API: {error.strerror}; select another address with --api") from None
+        advice = f"select another address with {address_option}"
+        raise OSError(f"cannot serve the HTTP API: {error.strerror}; {advice}") from None
     try:
         yield server.sockets[0].getsockname()[:2]
     finally:
@@ -88,20 +107,20 @@ async def serve_http(handle_request: Handler, address: Address) -> AsyncIterator
 
 
 async def _serve_connection(
-    handle_request: Handler, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    handle_request: RequestHandler, methods: Sequence[str], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:
     connection = h11.Connection(h11.SERVER, max_incomplete_event_size=MAX_REQUEST_BYTES)
     has_body = True
     async with contextlib.AsyncExitStack() as resources:
         try:
-            request = await _read_request(connection, reader)
-            has_body = request.method != b"HEAD"
+            request = await _read_request(connection, methods, reader, writer)
+            has_body = request.method != "HEAD"
             async with _cancel_on_disconnect(reader):
-                response = await handle_request(request.target.decode("ascii"), resources)
+                response = await handle_request(request, resources)
         except HttpError as error:
-            response = replace(
-                create_json_response({"error": str(error)}, error.status), is_temporary=error.is_temporary
-            )
+            headers = (("Allow", ", ".join(methods)),) if error.status == HTTPStatus.METHOD_NOT_ALLOWED else ()
+            response = create_json_response({"error": str(error)}, error.status)
+            response = replace(response, is_temporary=error.is_temporary, headers=headers)
         except Exception:  # A failed request must not stop the node.
             logger.exception("an HTTP request failed")
             response = create_json_response({"error": "see the node's log"}, HTTPStatus.INTERNAL_SERVER_ERROR)
@@ -128,18 +147,31 @@ async def _cancel_on_disconnect(reader: asyncio.StreamReader) -> AsyncIterator[N
         disconnect_task.cancel()
 
 
-async def _read_request(connection: h11.Connection, reader: asyncio.StreamReader) -> h11.Request:
+async def _read_request(
+    connection: h11.Connection, methods: Sequence[str], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+) -> Request:
+    async def read_event() -> object:
+        while (event := connection.next_event()) is h11.NEED_DATA:
+            connection.receive_data(await reader.read(MAX_REQUEST_BYTES))
+        return event
+
+    body = bytearray()
     try:
         async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
-            while (event := connection.next_event()) is h11.NEED_DATA:
-                connection.receive_data(await reader.read(MAX_REQUEST_BYTES))
+            head = await read_event()
+            if not isinstance(head, h11.Request) or (method := head.method.decode()) not in methods:
+                cause = "the method is unsupported" if "POST" in methods else "the API is read-only"
+                raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, f"{cause}; use {' or '.join(methods)}")
+            while method == "POST" and isinstance(event := await read_event(), h11.Data):
+                body += event.data
+                if len(body) > MAX_REQUEST_BYTES:
+                    raise HttpError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"the body exceeds {MAX_REQUEST_BYTES} bytes")
     except h11.RemoteProtocolError as error:
         raise HttpError(HTTPStatus(error.error_status_hint), "the request is malformed or too large") from None
     except OSError:
         raise HttpError(HTTPStatus.REQUEST_TIMEOUT, f"no request within {REQUEST_TIMEOUT_SECONDS} seconds") from None
-    if not isinstance(event, h11.Request) or event.method not in (b"GET", b"HEAD"):
-        raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "the API is read-only; use GET or HEAD")
-    return event
+    client_host = (writer.get_extra_info("peername") or ("0.0.0.0",))[0]  # None if the client reset the connection.
+    return Request(method, head.target.decode("ascii"), head.headers, bytes(body), client_host)
 
 
 async def _write_response(
@@ -150,8 +182,7 @@ async def _write_response(
     headers = [("Content-Type", response.content_type), ("Content-Length", str(byte_count)), *_COMMON_HEADERS]
     if response.file_name:
         headers.append(("Content-Disposition", f'attachment; filename="{response.file_name}"'))
-    if response.status == HTTPStatus.METHOD_NOT_ALLOWED:
-        headers.append(("Allow", "GET, HEAD"))
+    headers += response.headers
     if response.is_temporary:
         headers.append(("Retry-After", str(RETRY_AFTER_SECONDS)))
     head = h11.Response(status_code=response.status.value, reason=response.status.phrase, headers=headers)

@@ -44,6 +44,10 @@ def parse_line(text: str) -> InvitationLine:
             text = path.read_text(encoding="utf-8-sig")
         except UnicodeDecodeError:
             raise ValueError(f"the invitation file {path} is not UTF-8 text; save it as UTF-8") from None
+    return decode_line(text)
+
+
+def decode_line(text: str) -> InvitationLine:
     if (count := (text := "".join(text.split())).count(LINE_PREFIX)) != 1 or not text.startswith(LINE_PREFIX):
         expected = f"one invitation that starts with {LINE_PREFIX!r}, or an existing file with one"
         raise ValueError(f"expected {expected}; found {count}")
@@ -76,7 +80,7 @@ def read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> 
 
 def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | None) -> RunFiles:
     """`stored` is the run of the directory or of `--genesis`, so a restart does not depend on the invitation's URL."""
-    genesis = stored.genesis if stored else _load_genesis(line)
+    genesis = stored.genesis if stored else load_genesis(line)
     proof = line.invitation.sign_identity(line.run_id, Identity(key.public_key, key.transport_key, ""))
     fields = line.run_id, key.public_key, line.invitation.admission, line.trusted_epoch, line.trusted_hash
     ticket = Ticket(*fields, invitation=proof, issuer=line.issuer)
@@ -92,7 +96,7 @@ def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | Non
     )
 
 
-def _load_genesis(line: InvitationLine) -> Genesis:
+def load_genesis(line: InvitationLine) -> Genesis:
     advice = f"also name its successor: {SUCCESSOR_OPTIONS}"
     encoded = line.genesis if isinstance(line.genesis, str) else msgspec.json.encode(line.genesis)
     if isinstance(encoded, str):

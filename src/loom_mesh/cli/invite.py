@@ -3,6 +3,7 @@
 import argparse
 import collections
 import secrets
+import sys
 from pathlib import Path
 
 from tqdm import tqdm
@@ -67,11 +68,12 @@ def run_command(arguments: argparse.Namespace) -> int:
         lines.append(InvitationLine(genesis.run_id, invitation, *shared_fields))
         records.append(create_record(lines[-1], label))
     _store_records(arguments.run_directory / INVITATION_FILE_NAME, records, arguments.count)
+    texts = map(format_line, tqdm(lines, "Writing", leave=False, disable=sys.stdout.isatty() or None))
     if arguments.labels:
-        print_csv(["label", "invitation"], zip((item.label for item in records), map(format_line, lines), strict=True))
+        print_csv(["label", "invitation"], zip((item.label for item in records), texts, strict=True))
     else:
-        for line in lines:
-            print(format_line(line))
+        for text in texts:
+            print(text)
     return 0
 
 

@@ -24,6 +24,7 @@ COMMANDS = {
     "admit": "create an admission ticket for a volunteer",
     "invite": "print single-use invitations, with which volunteers join in one command",
     "invitations": "print each invitation's label, status and key as CSV",
+    "signup": "serve a page on which strangers request invitations, and approve their requests",
     "steer": "change the training, the members, the keys or the protocol of a running run",
     "doctor": "check this machine before it joins a run",
     "node": "run one node",

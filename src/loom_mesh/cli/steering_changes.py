@@ -28,8 +28,8 @@ from loom_mesh.cli.admit import read_latest_state
 from loom_mesh.cli.files import convert_document, parse_toml, read_json
 from loom_mesh.cli.invitation_line import parse_line
 from loom_mesh.cli.options import add_data_option, parse_count, parse_index, parse_path
+from loom_mesh.cli.recruiting.invitation_file import INVITATION_FILE_NAME, create_record, find_record
 from loom_mesh.cli.run_checks import check_same_tokenizer, pin_usable_data
-from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.crypto.signatures import decode_public_key
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.urls import create_public_url, is_url
@@ -89,7 +89,7 @@ def add_change_parsers(add_command: Callable[[str, str], argparse.ArgumentParser
         help="a public key or, with --source, a key hash as /v1/credits lists them; or a member file",
     )
     revoke = add_parser("revoke", "revoke an unused invitation", _revoke_invitation)
-    revoke.add_argument("invitation", metavar="LINE")
+    revoke.add_argument("invitation", metavar="LINE", help="or its invitation_id from `loom invitations`")
     rotate = add_parser("rotate", "replace the admission key and the steering keys", _rotate_keys)
     rotate.add_argument(
         "--admission-key",
@@ -208,11 +208,13 @@ def _remove_key(arguments: argparse.Namespace, genesis: Genesis) -> RemoveKey:
 
 
 def _revoke_invitation(arguments: argparse.Namespace, genesis: Genesis) -> RevokeInvitation:
-    line = parse_line(arguments.invitation)
-    if line.run_id not in dict(genesis.invitation_runs):
-        raise ValueError(f"the invitation is for run {line.run_id.hex()}, not for run {genesis.run_id.hex()}")
-    invitation = line.invitation
-    return RevokeInvitation(derive_update_key(invitation.secret)[:INVITATION_ID_BYTES], invitation.expiry_epoch)
+    if re.fullmatch(f"[0-9a-f]{{{2 * INVITATION_ID_BYTES}}}", arguments.invitation):
+        record = find_record(arguments.run_directory / INVITATION_FILE_NAME, arguments.invitation)
+    else:
+        record = create_record(parse_line(arguments.invitation), "")
+    if bytes.fromhex(record.run_id) not in dict(genesis.invitation_runs):
+        raise ValueError(f"the invitation is for run {record.run_id}, not for run {genesis.run_id.hex()}")
+    return RevokeInvitation(bytes.fromhex(record.invitation_id), record.expiry_epoch)
 
 
 def _rotate_keys(arguments: argparse.Namespace, genesis: Genesis) -> Authority:

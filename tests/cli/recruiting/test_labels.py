@@ -11,13 +11,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.records import Authority, Identity, Join, RevokeInvitation, Steering, hash_public_key
+from loom_mesh.chain.records import Authority, Identity, Join, Steering, hash_public_key
 from loom_mesh.chain.signing import build_operation_message, prove_transport_key
 from loom_mesh.chain.steering import build_steering_message
-from loom_mesh.cli.files import write_json
+from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.invitation_line import parse_line
 from loom_mesh.cli.recruiting import invitation_file
 from loom_mesh.cli.recruiting.invitation_file import append_records, create_record, read_records
+from loom_mesh.cli.steer import SteeringFile
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from tests.cli.test_migrate import migrate_chain, write_operator_files
@@ -65,7 +66,9 @@ def test_statuses_and_labels_follow_the_chain_across_a_migration(chain, run_loom
     issue_line(run_loom, "Una", "--valid-epochs 3")
     join = create_join(chain, used, "ada")  # The name of a founder.
     chain.append_epoch(body=(join,))
-    apply_change(chain, RevokeInvitation(bytes.fromhex(create_record(revoked, "").invitation_id), 100_000))
+    assert "has no invitation_id" in run_loom(f"steer revoke --number 1 {'0' * 16}").stderr
+    assert run_loom(f"steer revoke --number 1 {create_record(revoked, '').invitation_id}").exit_status == 0
+    apply_change(chain, read_json(Path("steering-1.json"), SteeringFile).steering.change)
     assert read_statuses(run_loom, chain.directory.path)["Eve"] == ("unused", "")
     chain.append_epoch()
     label, key_hash = r"'=Zoë \x1b[2J", hash_public_key(join.identity.public_key).hex()

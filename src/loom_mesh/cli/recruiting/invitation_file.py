@@ -66,13 +66,20 @@ def append_records(path: Path, records: Iterable[InvitationRecord]) -> list[Invi
     return earlier_records
 
 
+def find_record(path: Path, invitation_id: str) -> InvitationRecord:
+    for record in read_json(path, InvitationFile).invitations:
+        if record.invitation_id == invitation_id:
+            return record
+    raise ValueError(f"{path} has no {invitation_id=}")
+
+
 def add_invitation_file_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--invitation-file",
         type=parse_path,
         action="append",
         metavar="FILE",
-        help=f"written by `loom invite` or `loom signup`; repeat it to merge files (default: {INVITATION_FILE_NAME})",
+        help=f"from `loom invite` or `loom signup export`; repeat it to merge files (default: {INVITATION_FILE_NAME})",
     )
 
 
