@@ -14,16 +14,25 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
 | Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
+| Skewed views at little more than a quorum | `sync/test_recency.py` | [Was not tried](bugs/skewed-views.md) |
 | Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Catch-up on a slow downlink | `sync/test_starved_downloads.py` | [Failed](bugs/starved-downloads.md) |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
-| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py` | [Is open](bugs/cap-campaign.md) |
+| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py`, `testbed/simulator/test_timeline.py` | [Is open](bugs/cap-campaign.md) |
 | A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](bugs/starved-downloads.md) |
 
-Of 96 new campaign seeds at an intermediate commit, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.
+Of 96 new campaign seeds of protocol 2, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.
 Both real runs of `benchmark-16.toml` exceeded it once, by 1.6% and 3.7%. Several tests of the cap pass or fail by under 4 kB, so any change of
-the protocol can flip them. Seed 49 of the uneven links with joiners passes since such a change, possibly by its new draws alone.
+the protocol can flip them.
+
+Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format). No mechanism of the cap changed, apart from [three hot spots](bugs/hot-spots.md).
+
+| With the new draws | Cases |
+|---|---|
+| Passed before, and are now expected failures | Seeds 32 and 49 of `uneven-links-with-joiners.toml` (83 and 96 kB); six failed rounds on seed 0 (82 kB); `outage` 23 with 12 kB (81.4 kB); progress after false replies on seed 5 |
+| Lost their mark, although their bugs are open | `home` 8021, `mixed` 8007, `outage` 8007, `home_long_tasks` 200002, a bare quorum on seed 2, slow nodes for ten epochs, the small cap on seed 0 |
+| Still fail among further seeds | A bare quorum, 3 of 8; the small cap, 3 of 22; the cap in `home_long_tasks`, 2 of 6. None of those six lacked progress, so that gap has no test now |
 
 ## Not measured
 

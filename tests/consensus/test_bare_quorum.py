@@ -11,10 +11,13 @@ NODE_COUNT, FAULT_EPOCH, LAST_EPOCH = 16, 6, 9
 MAX_EPOCH_SECONDS = 60  # The usual epoch takes about 12 s.
 
 
-def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute(request):
+@pytest.mark.parametrize(("seed", "is_open"), [(2, False), (3, True)])
+def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute(request, seed, is_open):
     adversary = AdversaryConfig(behaviors=("withhold_votes",))
     simulation = Simulation(
-        SimulationConfig(seed=2, node_count=NODE_COUNT, hostile_fraction=0.1, adversary=adversary, **HOME_LINK_SETTINGS)
+        SimulationConfig(
+            seed=seed, node_count=NODE_COUNT, hostile_fraction=0.1, adversary=adversary, **HOME_LINK_SETTINGS
+        )
     )
     assert simulation.run_to_epoch(FAULT_EPOCH)
     honest_hosts = sorted(
@@ -25,6 +28,7 @@ def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute
     assert simulation.run_to_epoch(LAST_EPOCH)
     chain = simulation.monitor.chain
     durations = [chain[epoch + 1].time - chain[epoch].time for epoch in range(FAULT_EPOCH, LAST_EPOCH)]
-    reason = "every certificate needs the slowest voter, whose views differ from those of the others"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    if is_open:
+        reason = "every certificate needs the slowest voter, whose views differ from those of the others"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert max(durations) < MAX_EPOCH_SECONDS

@@ -87,7 +87,7 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
 @pytest.mark.parametrize(
     ("family", "seed", "reason"),
     [
-        ("outage", 8007, "P5: a pause that is too short for a renewal, and a failed round"),
+        ("outage", 8007, None),
         ("staggered", 8001, "P5: polls that confirm checkpoint 0"),
     ],
     ids=["outage", "staggered"],
@@ -95,7 +95,8 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
 def test_epoch_of_a_minute_stays_under_the_traffic_cap(request, family, seed, reason):
     violations = run_seed(family, seed).violations
     assert {item.invariant for item in violations} <= {"traffic"}
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    if reason:
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert violations == []
 
 

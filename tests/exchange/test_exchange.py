@@ -59,9 +59,10 @@ def test_default_plan_absorbs_a_fifth_of_slow_nodes(epoch_count):
     assert measure_slow_node_ratio(epoch_count) < 1.15
 
 
-@pytest.mark.parametrize(("epoch_count", "seed"), [(10, 1), (30, 2)])
-def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(request, epoch_count, seed):
+@pytest.mark.parametrize(("epoch_count", "seed", "is_open"), [(10, 1, False), (30, 2, True)])
+def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(request, epoch_count, seed, is_open):
     ratio = measure_slow_node_ratio(epoch_count, seed)
-    reason = "slow nodes lengthen the median epoch by over 15%; see journal/bugs/slow-node-test.md"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    if is_open:
+        reason = "slow nodes lengthen the median epoch by over 15%; see journal/bugs/slow-node-test.md"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert ratio < 1.15

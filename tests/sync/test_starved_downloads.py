@@ -19,8 +19,8 @@ TINY_RUN = RunConfig(
 SMALL_CAP_MODEL = ModelConfig(width=96, hidden_width=256, layer_count=2, head_count=2, sequence_length=16)
 
 
-def start_mesh(run, node_count, epoch, checkpoint_bytes=170_000, training_seconds=0.15):
-    settings = {"checkpoint_bytes": checkpoint_bytes, "training_seconds": training_seconds}
+def start_mesh(run, node_count, epoch, checkpoint_bytes=170_000, training_seconds=0.15, seed=0):
+    settings = {"seed": seed, "checkpoint_bytes": checkpoint_bytes, "training_seconds": training_seconds}
     simulation = Simulation(create_small_config(node_count=node_count, run=run, **settings))
     assert simulation.run_to_epoch(epoch)
     return simulation
@@ -46,16 +46,20 @@ def test_servers_that_their_budgets_limit_serve_twelve_newcomers_in_turn():
     assert reaches_registry_size(simulation, 5, last_epoch=170)
 
 
-@pytest.fixture(scope="module")
-def small_cap_simulation():
+def join_under_small_cap(seed):
     """Its last host has joined, and has fetched its history."""
     run = RunConfig(model=SMALL_CAP_MODEL, mesh=MeshConfig(uplink_bits_per_second=200_000, snapshot_interval_epochs=8))
-    simulation = start_mesh(run, node_count=4, epoch=50, checkpoint_bytes=40_000)
+    simulation = start_mesh(run, node_count=4, epoch=50, checkpoint_bytes=40_000, seed=seed)
     assert simulation.genesis.plan.traffic_cap_bytes < 22_000
     newcomer = simulation.admit_host()
     assert reaches_registry_size(simulation, 5, last_epoch=150)
     assert simulation.run_until(lambda: not newcomer.process.core.get_status().lacks_history)
     return simulation
+
+
+@pytest.fixture(scope="module")
+def small_cap_simulation():
+    return join_under_small_cap(seed=0)
 
 
 def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_chunk(small_cap_simulation):
@@ -66,10 +70,16 @@ def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_ch
     assert records.worst_window.window.charged_bytes < 1.1 * simulation.genesis.plan.traffic_cap_bytes
 
 
-def test_serving_a_newcomer_keeps_a_small_cap(small_cap_simulation, request):
+def test_serving_a_newcomer_keeps_a_small_cap(small_cap_simulation):
+    assert not small_cap_simulation.monitor.records.violations
+
+
+def test_serving_a_newcomer_keeps_a_small_cap_on_another_seed(request):
+    violations = join_under_small_cap(seed=21).monitor.records.violations
+    assert {violation.invariant for violation in violations} <= {"traffic"}
     reason = "P5: the quota for serving takes the room of a failed view"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert not small_cap_simulation.monitor.records.violations
+    assert not violations
 
 
 def test_newcomer_behind_a_symmetric_nat_outruns_the_chain_under_a_small_cap():

@@ -39,18 +39,20 @@ def create_mixed_pause_config():
 @pytest.mark.parametrize(
     ("config", "epoch", "reason"),
     [
-        (SCENARIO_FAMILIES["home"](8021), 20, "P5: a public node serves votes and lookups in an epoch of a minute"),
-        (create_mixed_pause_config(), 7, "P5: a pause that is too short for a renewal, and a failed round"),
+        (SCENARIO_FAMILIES["home"](8021), 20, None),
+        (create_mixed_pause_config(), 7, None),
         (SCENARIO_FAMILIES["long_tasks"](8009), 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
+        (SCENARIO_FAMILIES["home_long_tasks"](200004), 40, "P5: long tasks behind NAT"),
     ],
-    ids=["home", "mixed", "long_tasks"],
+    ids=["home", "mixed", "long_tasks", "home_long_tasks"],
 )
 def test_family_stays_under_the_traffic_cap(request, config, epoch, reason):
     simulation = BoundedFaultSimulation(config)
     violations = simulation.monitor.records.violations
     assert simulation.run_until(lambda: violations or simulation.monitor.latest_state.epoch >= epoch)
     assert {violation.invariant for violation in violations} <= {"traffic"}
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    if reason:
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert violations == []
 
 
@@ -65,10 +67,8 @@ def test_long_tasks_behind_nat_do_not_stall_the_mesh(long_task_simulation):
     assert {violation.invariant for violation in long_task_simulation.monitor.records.violations} <= {"traffic"}
 
 
-def test_long_tasks_behind_nat_keep_the_cap_and_merge_their_updates(long_task_simulation, request):
+def test_long_tasks_behind_nat_keep_the_cap_and_merge_their_updates(long_task_simulation):
     monitor = long_task_simulation.monitor
-    reason = "P5 and progress: churn leaves a group below its threshold, and the wait for it fills the window"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert monitor.records.violations == monitor.judge_progress().failures == []
 
 
