@@ -168,6 +168,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [An invitation named only crashed nodes](invitation-to-crashed-nodes.md)
 - [Invitations named the retired run](invitation-to-retired-run.md)
 - [An invitation listed no peer](invitation-without-peers.md)
+- [A deeply nested invitation line raised RecursionError](nested-invitation-line.md)
 - [A join could leave the live members short of a quorum](join-removes-quorum.md)
 - [The last public node could leave the registry](last-public-node.md)
 - [A revoked key kept receiving checkpoints](revoked-key-keeps-access.md)

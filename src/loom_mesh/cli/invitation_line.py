@@ -11,7 +11,7 @@ import msgspec
 from loom_mesh.api.http_client import MAX_JSON_BYTES, fetch_json
 from loom_mesh.chain.admission import Invitation, Ticket
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Digest, Identity, Index, PublicKey, Record
+from loom_mesh.chain.records import Digest, Identity, Index, PublicKey
 from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, is_earlier_version
 from loom_mesh.cli.keygen import create_identity
 from loom_mesh.cli.node_files import PeerList, RunFiles, transfer_ticket
@@ -23,7 +23,9 @@ from loom_mesh.stored_runs.interface import decode_genesis
 LINE_PREFIX = "loom1-"  # The digit is the version of the format.
 
 
-class InvitationLine(Record, frozen=True):
+class InvitationLine(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Encoded like a `Record`, but `genesis` has no bounded depth, so no peer may send it."""
+
     run_id: Digest
     invitation: Invitation
     issuer: PublicKey
@@ -57,7 +59,7 @@ def decode_line(text: str) -> InvitationLine:
         if not decompressor.eof:
             raise ValueError("it is truncated")
         return msgspec.msgpack.decode(data, type=InvitationLine)
-    except (ValueError, zlib.error, msgspec.DecodeError) as error:
+    except (ValueError, zlib.error, msgspec.DecodeError, RecursionError) as error:
         raise ValueError(f"the invitation is damaged ({error}); copy the whole line again") from None
 
 

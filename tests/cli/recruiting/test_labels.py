@@ -1,13 +1,16 @@
 """`loom invite --label`, `loom invitations` and `loom credits --labels` on a stored chain."""
 
+import base64
 import csv
 import errno
 import io
 import json
 import os
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -15,7 +18,7 @@ from loom_mesh.chain.records import Authority, Identity, Join, Steering, hash_pu
 from loom_mesh.chain.signing import build_operation_message, prove_transport_key
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.invitation_line import parse_line
+from loom_mesh.cli.invitation_line import LINE_PREFIX, parse_line
 from loom_mesh.cli.recruiting import invitation_file
 from loom_mesh.cli.recruiting.invitation_file import append_records, create_record, read_records
 from loom_mesh.cli.steer import SteeringFile
@@ -179,3 +182,10 @@ def test_invalid_csv_file_issues_nothing(chain, run_loom, data, expected):
     result = run_loom("invite --labels people.csv")
     assert (result.exit_status, result.stdout) == (2, "") and expected in result.stderr
     assert not Path("invitations.json").exists()
+
+
+def test_deeply_nested_line_is_reported_as_damaged(chain, run_loom):
+    encoded = msgspec.msgpack.encode(replace(issue_line(run_loom, "Ann"), genesis=None))
+    data = zlib.compress(encoded[:-1] + b"\x91" * 100_000 + encoded[-1:])
+    with pytest.raises(ValueError, match="damaged"):
+        parse_line(LINE_PREFIX + base64.urlsafe_b64encode(data).decode())
