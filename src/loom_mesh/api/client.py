@@ -1,17 +1,29 @@
-"""A client that trusts only a run id. A node can withhold recent epochs from it, but cannot alter any."""
+"""A client that trusts only a run id. A node can withhold recent epochs from it, but cannot alter any.
+
+Only the status and the losses are unverified.
+"""
 
 import tempfile
+from collections.abc import Mapping
 from pathlib import Path
+from types import ModuleType
+from typing import Any
 
 import msgspec
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.remote_node import RemoteNode, open_remote_run
-from loom_mesh.api.views import CheckpointView, CreditsView, describe_entry
+from loom_mesh.api.status import NodeStatus
+from loom_mesh.api.views import CheckpointView, CreditsView, LossesView, describe_entry
 from loom_mesh.errors import ChainError
+from loom_mesh.learning.data.config import DataError
+from loom_mesh.learning.data.dataset import DataLocations, load_tokenizer_definition
+from loom_mesh.learning.data.optional_dependency import import_data_dependency
 from loom_mesh.learning.data.urls import redact_url
+from loom_mesh.learning.export import create_json_files, write_json_files, write_model_files
 from loom_mesh.learning.model_config import split_llama_tensors
 
 
@@ -20,16 +32,41 @@ class MeshClient:
 
     Keys that have left the registry can sign a false history. `trusted_checkpoint`, a recent epoch and its hash from
     a source that the caller trusts, excludes a history that forks before it.
+
+    Nodes do not serve the tokenizer of prepared data. `training_data`, a directory or a mirror's URL, replaces the
+    run's `data.location` as its source.
     """
 
-    def __init__(self, url: str, run_id: str, trusted_checkpoint: tuple[int, str] | None = None) -> None:
+    def __init__(
+        self,
+        url: str,
+        run_id: str,
+        trusted_checkpoint: tuple[int, str] | None = None,
+        training_data: DataLocations = None,
+    ) -> None:
+        self._training_data = training_data
         self._node, self._reader = RemoteNode(url), open_remote_run(url)
         self.genesis, self._header = self._reader.genesis, self._reader.header
-        if self._header.run_id.hex() != run_id:
-            raise ChainError(0, f"{redact_url(url)} serves run {self._header.run_id.hex()}, expected {run_id=}")
+        self._check_run_id(self._header.run_id.hex(), run_id)
         if trusted_checkpoint:
             self._reader.trust_checkpoint((trusted_checkpoint[0], bytes.fromhex(trusted_checkpoint[1])))
             self._reader.verify_epoch(0)  # This checks the trusted checkpoint.
+
+    def get_config(self) -> dict[str, Any]:
+        """Return the verified configuration of the genesis, without the changes that `loom steer` has made since."""
+        return msgspec.json.decode(msgspec.json.encode(self.genesis.config), type=dict[str, Any])
+
+    def fetch_status(self) -> NodeStatus:
+        """Return the node's unverified report on itself and on the run."""
+        status = fetch_json(self._node.url, "/v1/status", NodeStatus)
+        self._check_run_id(status.run_id, self._header.run_id.hex())
+        return status
+
+    def fetch_losses(self) -> LossesView:
+        """Return the node's unverified validation losses. A later call has more points while `pending_count` > 0."""
+        losses = fetch_json(self._node.url, "/v1/losses", LossesView)
+        self.fetch_status()  # The curve names no run, and the node may have continued in a successor.
+        return losses
 
     def fetch_checkpoint(self, epoch: int | None = None) -> CheckpointView:
         """Return a verified checkpoint, by default the node's latest, which never precedes a verified one."""
@@ -63,12 +100,50 @@ class MeshClient:
 
     def fetch_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:
         """Return the verified model weights by name."""
+        return dict(self._fetch_weight_view(epoch))
+
+    def fetch_llama_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:
+        """Return the verified weights as NumPy arrays, under the tensor names of `loom export`."""
+        return split_llama_tensors(self._header.model, self.fetch_weights(epoch))
+
+    def fetch_model(self, epoch: int | None = None, **options: Any) -> Any:
+        """Return the verified checkpoint as a `transformers.LlamaForCausalLM`. `options` go to `from_pretrained`."""
+        transformers, json_files = _import_transformers("torch"), self._create_json_files()
+        # Windows cannot delete a file that the model has mapped.
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+            write_model_files(self._fetch_weight_view(epoch), self._header.model, json_files, Path(directory))
+            return transformers.AutoModelForCausalLM.from_pretrained(directory, **options)
+
+    def fetch_tokenizer(self) -> Any:
+        """Return the run's `transformers` tokenizer, verified by the hash of the training data in the genesis."""
+        transformers = _import_transformers()
+        with tempfile.TemporaryDirectory() as directory:
+            write_json_files(self._create_json_files(), Path(directory))
+            return transformers.AutoTokenizer.from_pretrained(directory)
+
+    def _check_run_id(self, served_run_id: str, run_id: str) -> None:
+        if served_run_id != run_id:
+            url = redact_url(self._node.url)
+            raise ChainError(0, f"{url} serves run {repr(served_run_id)[1:-1]}, expected {run_id=}")
+
+    def _fetch_weight_view(self, epoch: int | None) -> Mapping[str, NDArray[np.float32]]:
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / "checkpoint.safetensors"
             checkpoint = self.download_weights(path, epoch)
             tensors = safetensors.numpy.load_file(path)
-        return dict(self._reader.decode_weights(checkpoint.epoch, bytes.fromhex(checkpoint.hash), tensors).weights)
+        return self._reader.decode_weights(checkpoint.epoch, bytes.fromhex(checkpoint.hash), tensors).weights
 
-    def fetch_llama_weights(self, epoch: int | None = None) -> dict[str, NDArray[np.float32]]:
-        """Return the verified weights under the tensor names of `loom export`, which `transformers` loads."""
-        return split_llama_tensors(self._header.model, self.fetch_weights(epoch))
+    def _create_json_files(self) -> dict[str, object]:
+        model, data = self._header.model, self._header.data
+        try:
+            tokenizer = load_tokenizer_definition(data, model.vocabulary_size, self._training_data)
+        except DataError as error:
+            error.add_note("In Python, pass the location of the tokenizer as MeshClient(..., training_data=LOCATION).")
+            raise
+        return create_json_files(model, data, tokenizer)
+
+
+def _import_transformers(*required_module_names: str) -> ModuleType:
+    for module_name in required_module_names:
+        import_data_dependency(module_name, extra="transformers")
+    return import_data_dependency("transformers", extra="transformers")

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from loom_mesh.api.history import History, NodeView
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline, read_baseline
 from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
+from loom_mesh.api.views import LossesView, LossPoint
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
@@ -150,7 +151,7 @@ class Monitor:
             )
         return replace(status, activity=describe_activity(status), training=training)
 
-    def poll_losses(self, history: History[Tip]) -> dict[str, object]:
+    def poll_losses(self, history: History[Tip]) -> LossesView:
         """Return the points of the curve computed so far, and continue with the missing ones in the background."""
         self._curve_deadline = time.monotonic() + CURVE_IDLE_TIMEOUT_SECONDS
         status, has_awaited_history = self.node.get_status(), self._awaits_history
@@ -161,14 +162,13 @@ class Monitor:
             self._curve_task = asyncio.create_task(self._evaluate_missing_epochs(history))
         else:  # The task may sleep for longer than the cache's timeout, and its next point starts from that tip.
             history.renew_cache()
-        points = [{"epoch": epoch, "loss": loss} for epoch, loss in sorted(self._losses.items())]
-        return {
-            "points": points,
-            "first_available_epoch": self._first_curve_epoch,
-            "stride_epochs": select_loss_epochs(self.node.tip.state.epoch).step,
-            "pending_count": len(self._list_missing_epochs()),
-            "error": self._error,
-        }
+        return LossesView(
+            points=[LossPoint(epoch, loss) for epoch, loss in sorted(self._losses.items())],
+            first_available_epoch=self._first_curve_epoch,
+            stride_epochs=select_loss_epochs(self.node.tip.state.epoch).step,
+            pending_count=len(self._list_missing_epochs()),
+            error=self._error,
+        )
 
     async def _sample_tips(self, loss_interval_epochs: int) -> None:
         epoch, evaluation, probe = None, None, None

@@ -41,6 +41,19 @@ class CreditsView(Struct, frozen=True):
     nodes: list[CreditView]
 
 
+class LossPoint(Struct, frozen=True):
+    epoch: int
+    loss: float  # Nats per held-out token.
+
+
+class LossesView(Struct, frozen=True):
+    points: list[LossPoint]  # In the order of their epochs.
+    first_available_epoch: int
+    stride_epochs: int
+    pending_count: int  # Of the points that the node has yet to evaluate.
+    error: str | None  # Why the latest evaluation failed.
+
+
 def describe_entry(entry: EntrySummary) -> CheckpointView:
     mask = entry.signer_mask
     return CheckpointView(

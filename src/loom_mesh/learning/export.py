@@ -58,9 +58,13 @@ def write_model_files(
     weights: Mapping[str, FloatArray], model: ModelConfig, json_files: Mapping[str, object], directory: Path
 ) -> None:
     tensors = {name: np.ascontiguousarray(part) for name, part in split_llama_tensors(model, weights).items()}
+    write_json_files(json_files, directory)
+    write_weights_file(tensors, directory / WEIGHTS_FILE_NAME)
+
+
+def write_json_files(json_files: Mapping[str, object], directory: Path) -> None:
     for file_name, content in json_files.items():
         (directory / file_name).write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8", newline="\n")
-    write_weights_file(tensors, directory / WEIGHTS_FILE_NAME)
 
 
 def write_weights_file(tensors: dict[str, Any], path: Path) -> None:
