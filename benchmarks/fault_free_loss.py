@@ -9,8 +9,7 @@ import collections
 import statistics
 from pathlib import Path
 
-from loom_mesh.node.learner_setup import create_learner
-
+from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.learning.offline import merge_sketches
 from loom_mesh.testbed.checker.history import read_history

@@ -5,10 +5,9 @@ import hashlib
 import sys
 import time
 
-from loom_mesh.node.learner_setup import MAX_LEARNER_THREAD_COUNT
-from loom_mesh.node.machine_limits import count_usable_cores
-
+from loom_mesh.audit.learner_setup import MAX_LEARNER_THREAD_COUNT
 from loom_mesh.exact.backends import DEVICES, select_backend
+from loom_mesh.exact.machine_limits import count_usable_cores
 from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
 from loom_mesh.learning.interface import Task, WeightedSlice
