@@ -94,7 +94,8 @@ def test_audit_finds_a_forged_slice_under_the_true_commitment(create_stored_chai
     valid.append_epoch()
     forged.append_epoch(altered_parts=(0,))
     audit = audit_first_update if max_direct_group_count else lambda chain: audit_merge(chain, 1, 0)
-    assert not isinstance(audit(valid), Mismatch)
+    assert audit_first_update(valid) is None
+    assert max_direct_group_count or isinstance(audit(valid), SketchOpening)
     assert isinstance(audit(forged), Mismatch)
 
 

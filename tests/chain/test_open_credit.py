@@ -15,7 +15,7 @@ from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.state import Ban, ChainState, CreditPeriod
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.proofs import create_late_proof, iterate_late_proofs
+from loom_mesh.membership.proofs import create_late_proof, iterate_due_proofs, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import MAX_REPORTS_PER_SECOND, ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.effects import Outbox
@@ -57,16 +57,22 @@ def finish_chain(chain):
 
 
 def test_later_absentees_do_not_displace_open_credit(create_chain):
-    chain, public_key, _ = start_chain(create_chain, era_epochs=4)
+    chain, public_key, results = start_chain(create_chain, era_epochs=4)
     for index in range(7):
         append_blocks(chain, 8 + EXPIRY_MARGIN_EPOCHS)
         assert chain.append_block(chain.create_join(f"visitor{index}")).registry[0] == 0
         chain.keys[0] = chain.create_key(f"visitor{index}")
         append_blocks(chain, 3)
         chain.append_block(chain.create_departure(0))
-    proof = create_last_proof(chain, public_key)
+    visitor_hashes = [hash_public_key(chain.create_key(f"visitor{index}").public_key) for index in range(7)]
+    assert sum(any(iterate_owned_tasks(chain.state, key_hash)) for key_hash in visitor_hashes) == 6
+    local = SimpleNamespace(state=chain.state, key=SimpleNamespace(public_key=public_key), node_id=None)
+    (proof,) = iterate_due_proofs(local, results[chain.genesis.run_id], is_leaving=False)
     for _ in range(2):
-        assert get_credit(chain.append_block(proof, proof), public_key) == TASK_COUNT
+        local.state = state = chain.append_block(proof, proof)
+        assert get_credit(state, public_key) == TASK_COUNT
+        assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
+    assert not any(iterate_due_proofs(local, results[chain.genesis.run_id], is_leaving=False))
 
 
 @pytest.mark.parametrize("behavior", ["copies", "copies between absences", "has stopped"])
@@ -110,7 +116,15 @@ def test_inherited_task_is_provable_with_the_secret_of_its_period(create_chain):
     results = {chain.genesis.run_id: {epoch: TaskResult(0, item) for epoch, item in change_hashes.items()}}
     migrate_chain(chain)
     chain.create_commitment = lambda epoch, group: bytes(8)
-    assert_proof_credits_once(chain, chain.keys[0].public_key, results)
+    public_key = chain.keys[0].public_key
+    for epoch in change_hashes:  # The secret covers the result of every task of the period.
+        false_results = {run_id: items | {epoch: TaskResult(0, bytes(32))} for run_id, items in results.items()}
+        assert all(proof.epoch < epoch for proof in iterate_late_proofs(chain.state, public_key, false_results))
+    (proof,) = iterate_late_proofs(chain.state, public_key, results)
+    other_hash = hash_public_key(chain.keys[1].public_key)
+    changes = [{"key_hash": other_hash}, {"epoch": proof.epoch + 1}, {"epoch": proof.epoch - 1}, {"signature": b""}]
+    assert not any(chain.is_accepted(replace(proof, **change)) for change in changes)
+    assert_proof_credits_once(chain, public_key, results)
 
 
 @pytest.mark.parametrize("migration_count", [1, 2])
@@ -134,8 +148,7 @@ def test_migration_credits_no_unprovable_task_after_an_unnoticed_crash(create_ch
     chain, _, _ = start_chain(create_chain)
     chain.state = replace(chain.state, open_tasks=())  # No commitment has reached the chain.
     migrate_chain(chain)  # Node 1 has crashed after `TASK_COUNT` tasks, and no block holds its first miss yet.
-    credit = get_credit(chain.state, chain.keys[1].public_key)
-    assert credit <= TASK_COUNT
+    assert get_credit(chain.state, chain.keys[1].public_key) == 0
 
 
 @pytest.mark.parametrize("node_id", [0, 1], ids=["departed", "silent"])

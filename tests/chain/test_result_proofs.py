@@ -82,6 +82,7 @@ def test_key_proves_its_tasks_once_after_its_account_has_expired(chain):
     new_id = len(chain.append_block(chain.create_join(old_id)).accounts) - 1
     proof = create_proof(chain, new_id, 3)
     assert not chain.is_accepted(create_proof(chain, old_id, 3))
+    assert not chain.is_accepted(create_late_proof(bytes(16), 3, TaskResult(0, chain.get_change_hash(3, 0))))
     assert not chain.is_accepted(create_proof(chain, new_id, 3, secret=bytes(32)))
     for _ in range(3):
         state = chain.append_block(proof, proof)

@@ -41,6 +41,8 @@ def test_downloaded_run_has_the_late_credit_that_its_successor_inherited(create_
     expected = run_loom("credits ada").stdout
     assert run_loom("migrate --device numpy ada --members 0.json").exit_status == 0
     assert run_loom(f"credits ada --run-id {chain.run_id}").stdout == expected
+    successor_rows = csv.DictReader(io.StringIO(run_loom("credits ada").stdout))  # It has no block yet.
+    assert [int(row["credit"]) for row in successor_rows] == [2, 0, 0, 0]
     replace_store_by_downloads(directory)
     assert run_loom(f"credits ada --run-id {chain.run_id}").stdout == expected
     assert [int(row["credit"]) for row in csv.DictReader(io.StringIO(expected))] == [2, 0, 0, 0]

@@ -1,5 +1,8 @@
+import math
+
 import pytest
 
+from loom_mesh.chain import planner
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.campaign import run_seed
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
@@ -82,6 +85,17 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
 def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
     assert run_seed(family, seed).violations == []
+
+
+@pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
+def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, request, family, seed):
+    """It was the default of release 0.2.0, and `payload_bytes` still allows it."""
+    monkeypatch.setattr(planner, "MAX_PAYLOAD_CAP_SHARE", math.inf)
+    violations = run_seed(family, seed).violations
+    assert {item.invariant for item in violations} <= {"traffic"}
+    reason = "P5: a window after the outage exceeds the cap by 0.1%"
+    request.applymarker(pytest.mark.xfail(seed == 23, strict=True, raises=AssertionError, reason=reason))
+    assert violations == []
 
 
 @pytest.mark.parametrize(

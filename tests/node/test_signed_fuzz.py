@@ -4,8 +4,11 @@ import random
 
 import pytest
 
+from loom_mesh.chain.records import Equivocation, FalseResult
+from loom_mesh.membership.machine import Membership
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.messages import Contribution, decode_message
+from loom_mesh.node.message_router import MessageRouter
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.adversaries.mutation import mutate_message
 from loom_mesh.testbed.simulator.config import Fault
@@ -14,8 +17,8 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch):
+def create_fuzzed_mesh(monkeypatch, seed, behavior):
+    """Return the simulation, its hostile host, and the set that collects the type names of its mutated messages."""
     generator, mutated_types, signed_payloads = random.Random(seed), set(), bytearray()
     config = create_small_config(
         {
@@ -27,7 +30,7 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
         seed=seed,
         node_count=8,
         hostile_fraction=0.125,
-        adversary=AdversaryConfig(("accuse_falsely",)),
+        adversary=AdversaryConfig((behavior,)),
         faults=(Fault(30, "join"),),
     )
     simulation = Simulation(config)
@@ -51,8 +54,34 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
 
     monkeypatch.setattr(LinearScheme, "verify_signature", accept_hostile_signature)
     monkeypatch.setattr(endpoint, "send_message", send_mutations)
+    return simulation, hostile, mutated_types
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch):
+    simulation, hostile, mutated_types = create_fuzzed_mesh(monkeypatch, seed, "accuse_falsely")
     # Peers can ban or ignore it from epoch 2, before any role makes it submit an operation.
     hostile.process.core.membership.update_profile(prepared_epoch=1)  # So it submits a Presence at once.
     assert simulation.run_to_epoch(24)
     assert {"Contribution", "Submission"} <= mutated_types
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_mesh_survives_mutated_messages_of_a_node_that_it_neither_ignores_nor_bans(seed, monkeypatch):
+    """Otherwise most peers drop its messages after a few epochs, so that later mutations reach no handler."""
+    select_body = Membership.select_body
+
+    def select_body_without_evidence(membership, epoch):
+        return tuple(
+            item for item in select_body(membership, epoch) if not isinstance(item, Equivocation | FalseResult)
+        )
+
+    monkeypatch.setattr(MessageRouter, "_ignore_sender", lambda router, effect: None)
+    monkeypatch.setattr(Membership, "select_body", select_body_without_evidence)
+    simulation, hostile, mutated_types = create_fuzzed_mesh(monkeypatch, seed, "approve_every_update")
+    assert simulation.run_to_epoch(24)
+    assert all(hostile.index in block.state.registry for block in simulation.monitor.chain.values())
+    assert not any(host.process.core.router.ignored_keys for host in simulation.hosts)
+    assert {"BlockTemplate", "Certificate", "Claim", "Contribution", "Proposal", "Submission"} <= mutated_types
     assert simulation.monitor.records.violations == []

@@ -28,7 +28,7 @@ def test_status_names_the_old_epochs_for_which_a_newcomer_waits(simulation):
     core = simulation.admit_host().process.core
     assert simulation.run_to_epoch(30)
     assert simulation.run_until(lambda: core.get_status().phase != "syncing")  # Its repair can delay a delta.
-    assert core.get_status().phase == "registering"
+    assert (core.get_status().phase, simulation.monitor.latest_state.epoch) == ("registering", 30)
     assert "old epochs" in describe_activity(core.get_status())
 
 
