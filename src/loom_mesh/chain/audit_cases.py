@@ -16,11 +16,10 @@ from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOC
 
 AUDITOR_COUNT = 2
 JURY_SIZE = 32
-MAX_PENDING_CASES = 32
+MAX_PENDING_CASES = 32  # Of runs. A block samples at most one merge, whose case ends after four deadlines.
 MAX_DRAW_COUNT = 3
 MIN_DEADLINE_EPOCHS = 32  # In short eras, the delay of a verdict would take much of the time for its replay.
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
-MAX_PENDING_MERGE_COUNT = 8  # No merge is sampled beyond it, so that a high `audit_fraction` drops no other case.
 SAMPLING_RESOLUTION = 10**9
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
@@ -31,7 +30,7 @@ def record_verdict(audits: AuditState, verdict: Verdict) -> AuditState | None:
         if (case.epoch, case.role) == (verdict.epoch, verdict.role) and verdict.node_id in case.auditors:
             updated = replace(
                 case,
-                auditors=tuple(node_id for node_id in case.auditors if node_id != verdict.node_id),
+                drawn_nodes=tuple(dict.fromkeys((*case.verdict_authors, verdict.node_id, *case.auditors))),
                 valid_count=case.valid_count + (verdict.mismatch is None),
                 mismatches=(*case.mismatches, *filter(None, [verdict.mismatch])),
                 accusers=case.accusers + (verdict.node_id,) * bool(verdict.mismatch),
@@ -96,7 +95,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     replay_epochs = max(replay_epochs, MIN_DEADLINE_EPOCHS * (not is_jury))
     return replace(
         case,
-        auditors=auditors,
+        drawn_nodes=auditors,
         is_jury=is_jury,
         threshold=max(1, threshold),
         valid_count=0,
@@ -112,8 +111,10 @@ def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> Au
     """Replace departed and stopped auditors, and allow for the short duration of blocks without a task."""
     remaining = tuple(filter(_select_running_nodes(state).__contains__, case.auditors))
     if remaining != case.auditors and not case.is_jury:
-        auditors = tuple(dict.fromkeys((*remaining, *_order_auditors(case, state, is_jury=False))))
-        case = replace(case, auditors=auditors[: len(case.auditors)])
+        order = dict.fromkeys((*case.verdict_authors, *remaining, *_order_auditors(case, state, is_jury=False)))
+        drawn_nodes = tuple(order)[: len(case.drawn_nodes)]
+        # As in a new draw, a single eligible node decides alone.
+        case = replace(case, drawn_nodes=drawn_nodes, threshold=max(1, len(drawn_nodes)))
     if case.deadline_epoch - state.epoch >= 2 * config.era_epochs:  # A later expiry could precede the deadline.
         case = replace(case, accusers=_list_unexpired_accusers(case, state))
     task_count = 0 if case.merge_role else case.epoch + 1 - find_replay_start(case)
@@ -166,7 +167,6 @@ def _sample_merges(state: ChainState, config: MeshConfig) -> list[AuditCase]:
         merged is None
         or not (merged.assignment.mergers and merged.assignment.has_task)
         or draw_integer(SAMPLING_RESOLUTION, "merge audit", state.beacon) >= config.audit_fraction * SAMPLING_RESOLUTION
-        or sum(bool(case.merge_role) for case in state.audits.pending) >= MAX_PENDING_MERGE_COUNT
     ):
         return []
     assignment, epoch = merged.assignment, merged.assignment.epoch
@@ -178,6 +178,10 @@ def _sample_merges(state: ChainState, config: MeshConfig) -> list[AuditCase]:
 def _awaits_merge_verdicts(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
     """All auditors of a run must compare its sketches with the same openings."""
     return not case.merge_role and any(other.merge_role and other.epoch in case.epochs for other in cases)
+
+
+def _exceeds_run_limit(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
+    return not case.merge_role and sum(not other.merge_role for other in cases) >= MAX_PENDING_CASES
 
 
 def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
@@ -194,7 +198,7 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
             pending.append(_continue_case(case, state, config))
-        elif case.draw_count >= MAX_DRAW_COUNT or len(pending) >= MAX_PENDING_CASES:
+        elif case.draw_count >= MAX_DRAW_COUNT or _exceeds_run_limit(case, pending):
             dropped_count += 1
         elif _awaits_merge_verdicts(case, pending):
             pending.append(case)

@@ -245,7 +245,7 @@ class AuditCase(Record, frozen=True):
     group: int
     residual_start_epoch: int
     members: tuple[int, ...]
-    auditors: tuple[int, ...] = ()  # Those that have given no verdict yet.
+    drawn_nodes: tuple[int, ...] = ()  # Of the current draw. The authors of its verdicts come first.
     is_jury: bool = False
     threshold: int = 0
     valid_count: int = 0
@@ -255,6 +255,15 @@ class AuditCase(Record, frozen=True):
     draw_count: int = 0
     first_draw_epoch: int = 0  # The blocks up to it hold the verdicts on all sampled merges of `epochs`.
     merge_role: int = 0  # In the era's topology; 0 in a case of updates.
+
+    @property
+    def verdict_authors(self) -> tuple[int, ...]:
+        return self.drawn_nodes[: self.valid_count + len(self.mismatches)]
+
+    @property
+    def auditors(self) -> tuple[int, ...]:
+        """The drawn nodes that have given no verdict yet."""
+        return self.drawn_nodes[len(self.verdict_authors) :]
 
     @property
     def role(self) -> int:
