@@ -49,10 +49,13 @@ third hostile node was a silent auditor. With two honest members of that group k
 alarm, and block 18 banned exactly the two forgers.
 
 In an earlier run without the kills, the honest members' merge was attested first until epoch 13, which was not sampled: three silent auditors
-among ten nodes kept eight cases pending. At the default fraction, 10% silent auditors keep 0.1 cases pending (calculated).
+among ten nodes kept eight cases pending, [which then stopped the sampling](bugs/silent-auditors-stop-sampling.md). At the default fraction, 10% silent auditors keep 0.1 cases pending (calculated).
 
 ## Limits
 
 With `audit_fraction = p` and `m` merges per block, one forged merge is sampled with probability `p / m`. A group that forges its merge for a whole era
 is sampled with 57% at `p = 0.01` and three merges, and with 17% at the 14 merges of 4,000 nodes. One that forges every sketch under true commitments is
 found with nearly `p` with one round, and a single such sketch with `p * p / m` (calculated). `loom verify` finds all of them.
+
+The leader of the next block knows the sample first, and can withhold its block, whose successor draws again. A group that forges only before
+hostile leaders is thus sampled with `p * p / m` (calculated). A fix needs a beacon that no single leader can withhold, such as a threshold signature.

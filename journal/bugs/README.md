@@ -200,6 +200,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 ## Audits
 
 - [An audit missed a forged slice of gossip rounds](audit-misses-forged-slice.md)
+- [An auditor's verdict counted twice](auditor-counts-twice.md)
+- [Silent auditors stopped the sampling of merges](silent-auditors-stop-sampling.md)
 - [Audits were dropped on saturated cores](audits-on-saturated-cores.md)
 - [What attestation and credit cannot guarantee](forgery-and-proof-of-work-limits.md)
 - [The last era of a run was never audited](last-audits-never-run.md)

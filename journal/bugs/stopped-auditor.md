@@ -7,6 +7,6 @@ deadline, and could draw the same node again until it was dropped with a false a
 
 **Fix (protocol 2).** A node with twelve misses is replaced like a removed one, and is not drawn.
 
-**Cost.** If it was one of two outsiders, the other one's verdict counts twice.
+**Cost.** If it was one of two outsiders, the other one decides alone, as in a new draw.
 
 **Tests.** The two on the smallest registry in `tests/node/test_core_audits.py`.

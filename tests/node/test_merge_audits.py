@@ -4,6 +4,7 @@ import pytest
 
 from loom_mesh.audit.merge_input_store import MergeInputStore
 from loom_mesh.chain import audit_cases
+from loom_mesh.sync.history import scan
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -117,3 +118,23 @@ def test_retained_inputs_do_not_accumulate():
     cores = (host.process.core for host in simulation.hosts)
     slot_count = max(len(MergeInputStore(core.outbox, core.archive)._merges) for core in cores)
     assert 1 <= slot_count <= get_state(simulation).audits.passed_count + 5  # The pipeline and two finalized epochs.
+
+
+def test_juror_fetches_the_blocks_that_precede_its_registration(monkeypatch):
+    for name in ("list_ledger_share", "list_extra_entries", "list_extra_deltas", "iterate_holdings"):
+        monkeypatch.setattr(scan, name, lambda *_: [])  # In a large mesh, a newcomer holds only some segments.
+    settings = GOSSIP | {"group_count": 2, "snapshot_interval_epochs": 2}
+    simulation = Simulation(create_small_config(settings, node_count=8, checkpoint_bytes=30_000))
+    for host in simulation.hosts:
+        host.has_stalled_audits = True
+    assert simulation.run_to_epoch(30)
+    newcomer, node_id = simulation.admit_host().process.core, 8
+
+    def list_cases(epochs):
+        return [case for case in get_state(simulation).audits.pending if case.epoch in epochs]
+
+    assert simulation.run_until(lambda: any(node_id in case.auditors for case in list_cases(range(30))))
+    case = next(case for case in list_cases(range(30)) if node_id in case.auditors)
+    assert newcomer.archive.find_entry(case.epoch) is None
+    assert simulation.run_until(lambda: list_cases([case.epoch]) != [case])
+    assert list_cases([case.epoch])[0].verdict_authors == (node_id,)

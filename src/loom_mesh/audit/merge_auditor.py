@@ -45,9 +45,11 @@ class MergeAuditor:
         learner: Learner,
         archive: Archive,
         rank_peers: Callable[[Sequence[int]], list[int]],
+        request_entry: Callable[[int], None],
     ) -> None:
+        """`request_entry` downloads an epoch's entry. A juror can lack those before its registration."""
         self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
-        self._rank_peers = rank_peers
+        self._rank_peers, self._request_entry = rank_peers, request_entry
         self._store = MergeInputStore(outbox, archive)
         account = TrafficAccount.SYNC  # Audits can wait for the bytes that the exchange leaves.
         self._resolver = Resolver(outbox, transport, account, self._get_peer, local.timing)
@@ -112,6 +114,7 @@ class MergeAuditor:
             if isinstance(result, ChainError):
                 self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=str(result))
                 del self._audits[case.epoch, case.role]  # The next block starts it again.
+                self._request_entry(result.epoch)
             else:
                 audit.merge = result
                 self._continue_audit(audit, result)

@@ -1,6 +1,7 @@
 """Creates the state machines of one node, and holds the tip and the timing that they share."""
 
 import dataclasses
+import functools
 
 from msgspec.structs import replace
 
@@ -80,7 +81,10 @@ class Services:
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)
         self.auditor = Auditor(outbox, local, learner, archive)
-        self.merge_auditor = MergeAuditor(outbox, transport, local, learner, archive, self.exchange.rank_peers)
+        request_entry = functools.partial(self.sync.history.request_epoch, needs_delta=False)
+        self.merge_auditor = MergeAuditor(
+            outbox, transport, local, learner, archive, self.exchange.rank_peers, request_entry
+        )
         self.reporter = StatusReporter(outbox, local, transport, settings, ledger, self.votes, self.sync.weights)
         for epoch in membership_log.results:
             self.reporter.record_task(epoch, None)
