@@ -14,3 +14,6 @@ source tree. Reading every file that the command line names misses `corpus/*`. E
 **Limits.** Only names are read, not the `configs` of a data set card. `loom steer` and `loom migrate` print no passes.
 
 **Tests.** `tests/cli/test_data_splits.py` and `tests/cli/test_corpus_passes.py`.
+
+A tester found that the first fix trained on `test/pre-training-0.jsonl`, because the innermost name with any split's word won. A training name
+now overrides an evaluation directory only at the start of a name.

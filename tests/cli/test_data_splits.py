@@ -25,6 +25,7 @@ def list_stored_names(names):
         (["data/train-00000.jsonl"], ["data/test-00000.jsonl", "data/validation-00000.jsonl", "README.md"]),
         (["train/0.jsonl", "load.py"], ["test/0.jsonl", "py/Valid/0.jsonl", "LICENSE.txt"]),
         (["latest.jsonl", "devices.jsonl", "dev/train.jsonl"], ["python_test_0.jsonl", "c4-validation.0.json"]),
+        (["train/pre-training-0.jsonl"], ["test/pre-training-0.jsonl"]),
         (["wiki.train.txt"], ["wiki.test.txt", "wiki.valid.txt", "README.md"]),
         (["README.md", "test/test_x.py", "test/notes.txt", "requirements-dev.txt", "a.jsonl"], []),
         (["README.md", *(f"module{index}.py" for index in range(9)), "sets/train.jsonl"], ["sets/README.md"]),

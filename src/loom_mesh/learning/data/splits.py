@@ -57,6 +57,10 @@ def _has_records(path: Path, text_field: str | None) -> bool:
 
 
 def _find_split(path: Path) -> re.Pattern[str] | None:
-    """Return the pattern that matches the innermost component of `path` that names a split."""
-    patterns = (_EVALUATION_NAME, _TRAINING_NAME)
-    return next((pattern for part in reversed(path.parts) for pattern in patterns if pattern.search(part)), None)
+    """Exclusions are listed, so an evaluation name wins, unless a component below it starts with a training name."""
+    for part in reversed(path.parts):
+        if _EVALUATION_NAME.search(part):
+            return _EVALUATION_NAME
+        if _TRAINING_NAME.match(part):
+            return _TRAINING_NAME
+    return _TRAINING_NAME if any(map(_TRAINING_NAME.search, path.parts)) else None
