@@ -4,6 +4,7 @@ import glob
 from pathlib import Path
 
 import msgspec
+from tqdm import tqdm
 
 from loom_mesh.api.http_client import ApiError, fetch_json, stream_response
 from loom_mesh.api.views import CheckpointView
@@ -59,7 +60,17 @@ class RemoteNode(RemoteSource):
         try:
             with partial_path.open("a+b") as file:
                 route = f"/v1/checkpoints/{epoch}/weights?offset={file.tell()}"
-                file.writelines(stream_response(self.url, route, byte_count + 2**20, WEIGHTS_TIMEOUT_SECONDS))
+                with tqdm(
+                    desc="download",
+                    total=byte_count,
+                    initial=file.tell(),
+                    unit="B",
+                    unit_scale=True,
+                    leave=False,
+                    disable=None,
+                ) as progress:
+                    for chunk in stream_response(self.url, route, byte_count + 2**20, WEIGHTS_TIMEOUT_SECONDS):
+                        progress.update(file.write(chunk))
                 sync_file(file)
                 file.seek(0)
                 index_blobs = build_index_blobs(iter(lambda: file.read(2**20), b""), header.chunk_bytes)

@@ -15,11 +15,16 @@ from loom_mesh.learning.data.sampling import Dataset
 from loom_mesh.learning.exported_weights import WeightsSource
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_memory
+from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.learning.self_test import run_self_test
 
 MIN_THREADED_WIDTH = 512  # The operations of narrower models are too short to repay the synchronization.
 MAX_LEARNER_THREAD_COUNT = 8  # Each holds several copies of one weight matrix while it applies a delta.
 NEW_DATA_RETRY_SECONDS = 30
+
+
+def select_thread_count(model: ModelConfig, thread_count: int | None = None) -> int:
+    return (thread_count or count_usable_cores()) if model.width >= MIN_THREADED_WIDTH else 1
 
 
 def create_learner(
@@ -38,8 +43,7 @@ def create_learner(
     except (DataError, OSError) as error:
         advice = "pass a copy or a mirror of the run's data as --training-data"
         raise DataError(f"cannot use the training data: {error}; {advice}") from error
-    is_wide = config.model.width >= MIN_THREADED_WIDTH
-    cpu_thread_count = (thread_count or count_usable_cores()) if is_wide else 1
+    cpu_thread_count = select_thread_count(config.model, thread_count)
     backend = select_backend(device, cpu_thread_count)
     if thread_count is not None:
         threadpool_limits(thread_count)

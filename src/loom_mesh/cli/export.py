@@ -6,14 +6,13 @@ import shutil
 import sys
 from pathlib import Path
 
-import safetensors.numpy
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME
-from loom_mesh.audit.run_readers import verify_certified_hashes
+from loom_mesh.cli.checkpoint_weights import load_weights
 from loom_mesh.cli.files import write_json
-from loom_mesh.cli.formatting import create_progress_bar, print_fields
+from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import add_source_options, add_training_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_untrusted_source, select_epoch
 from loom_mesh.crypto.hashing import hash_values
@@ -21,7 +20,7 @@ from loom_mesh.learning.data.dataset import load_tokenizer_definition
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.data.tokenizer_proof import create_tokenizer_proof
 from loom_mesh.learning.export import WEIGHTS_FILE_NAME, create_json_files, hash_weights_file, write_model_files
-from loom_mesh.stored_runs.interface import EpochWeights, RemoteSource, ReplayOptions, RunReader
+from loom_mesh.stored_runs.interface import RemoteSource, RunReader
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -41,7 +40,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             directory.with_name("download") / hash_values("source", run_id, os.fsencode(arguments.source))[:8].hex()
         )
         epoch = _select_export_epoch(reader, arguments, download_directory)
-        block_hash, weights, create_certificate = _load_weights(reader, arguments, epoch, download_directory)
+        block_hash, weights, create_certificate = load_weights(reader, arguments, epoch, download_directory)
         write_model_files(weights, model, create_json_files(model, data, tokenizer), directory)
         if certificate := create_certificate():
             write_json(directory / CERTIFICATE_FILE_NAME, replace(certificate, tokenizer_proof=tokenizer_proof))
@@ -66,21 +65,3 @@ def _select_export_epoch(reader: RunReader, arguments: argparse.Namespace, downl
                 print(f"loom export: resuming the download of {epoch=}; --epoch selects another", file=sys.stderr)
                 return select_epoch(reader, epoch)
     return select_epoch(reader, arguments.epoch)
-
-
-def _load_weights(
-    reader: RunReader, arguments: argparse.Namespace, epoch: int, download_directory: Path
-) -> EpochWeights:
-    source, header = reader.source, reader.header
-    # A download needs no training data, unlike the deltas.
-    if isinstance(source, RemoteSource) and header.checkpoint_bytes and (epoch or header.predecessor):
-        block_hash, weights_root = verify_certified_hashes(reader, epoch)
-        path = download_directory / f"{epoch}.safetensors"
-        if not any(download_directory.glob(f"{path.name}*")):
-            shutil.rmtree(download_directory.parent, ignore_errors=True)
-        download_directory.mkdir(parents=True, exist_ok=True)
-        source.download_checkpoint(header, epoch, weights_root, path)
-        tensors = safetensors.numpy.load_file(path)
-        path.unlink()
-        return reader.decode_weights(epoch, block_hash, tensors)
-    return reader.load_weights(epoch, ReplayOptions(arguments.training_data, arguments.device), create_progress_bar)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BITS
 from loom_mesh.exact.interface import Backend, Backward, FloatArray, FusedFeedForward, IntegerArray, Tensor
@@ -57,10 +58,18 @@ class Decoder:
         return {name: self.backend.upload_array(values) for name, values in weights.items()}
 
     def compute_loss(self, weights: Weights, tokens: IntegerArray) -> float:
-        self._validate_inputs(weights, tokens)
-        graph = _Graph(self, weights, lambda name, gradient: None, None, keep_activations=False)
+        return float(self.compute_token_losses(weights, tokens).mean())
+
+    def compute_token_losses(self, weights: Weights, tokens: IntegerArray) -> NDArray[np.float64]:
+        """Return the loss of each target, in the order of `tokens[:, 1:].flatten()`."""
+        graph = self._create_forward_graph(weights, tokens)
         batches = _split_batch(tokens, max(1, EVALUATION_TOKEN_COUNT // self.config.sequence_length))
-        return self._average_losses([graph.apply_model(batch, 1.0)[0] for batch in batches])
+        return self._download_losses([graph.apply_model(batch, 1.0)[0] for batch in batches])
+
+    def compute_logits(self, weights: Weights, tokens: IntegerArray, position: int) -> FloatArray:
+        """Return the logits of the token after `tokens[0, position]`."""
+        logits, _ = self._create_forward_graph(weights, tokens).apply_decoder(tokens[:1].astype(np.int64))
+        return np.asarray(self.backend.download_array(logits[position : position + 1])[0])
 
     def compute_gradients(
         self,
@@ -114,11 +123,15 @@ class Decoder:
             batch_probabilities, backpropagate = graph.apply_model(batch, 1.0 / tokens[:, 1:].size)
             probabilities.append(batch_probabilities)
             backpropagate()
-        return self._average_losses(probabilities)
+        return float(self._download_losses(probabilities).mean())
 
-    def _average_losses(self, probabilities: list[Tensor]) -> float:
+    def _create_forward_graph(self, weights: Weights, tokens: IntegerArray) -> "_Graph":
+        self._validate_inputs(weights, tokens)
+        return _Graph(self, weights, lambda name, gradient: None, None, keep_activations=False)
+
+    def _download_losses(self, probabilities: list[Tensor]) -> NDArray[np.float64]:
         values = np.concatenate([self.backend.download_array(part) for part in probabilities])
-        return -float(np.log(values, dtype=np.float64).mean())
+        return np.asarray(-np.log(values, dtype=np.float64))
 
     def _validate_inputs(self, weights: Weights, tokens: IntegerArray) -> None:
         """Compiled kernels do not check bounds, so shapes and token values are checked here."""
@@ -163,8 +176,8 @@ class _Graph:
             gradient += self._tied_gradients.pop()
         self._consume_complete_gradient(name, gradient)
 
-    def apply_model(self, tokens: IntegerArray, gradient_scale: float) -> tuple[Tensor, Callable[[], None]]:
-        """The output is the probability of each target token."""
+    def apply_decoder(self, tokens: IntegerArray) -> tuple[Tensor, list[Backward]]:
+        """Return the logits, and the backward function of each stage."""
         values, embedding_backward = self._backend.apply_embedding(self._weights["embedding"], tokens[:, :-1].flatten())
         layer_backwards = []
         for layer in range(self._config.layer_count):
@@ -174,8 +187,13 @@ class _Graph:
         values, norm_backward = self._apply_norm(values, "final_norm")
         gradient_bits = select_logit_gradient_bits(self._config.vocabulary_size)
         values, head_backward = self._apply_linear(values, "head", gradient_bits=gradient_bits)
-        probabilities, gradient = self._backend.compute_cross_entropy(values, tokens[:, 1:].flatten(), gradient_scale)
         tape = [embedding_backward, *layer_backwards, lambda gradient: norm_backward(gradient, None), head_backward]
+        return values, tape
+
+    def apply_model(self, tokens: IntegerArray, gradient_scale: float) -> tuple[Tensor, Callable[[], None]]:
+        """The output is the probability of each target token."""
+        logits, tape = self.apply_decoder(tokens)
+        probabilities, gradient = self._backend.compute_cross_entropy(logits, tokens[:, 1:].flatten(), gradient_scale)
 
         def backpropagate() -> None:
             nonlocal gradient

@@ -2,6 +2,7 @@
 
 import json
 import os
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -76,7 +77,7 @@ class ByteTokenizer:
         return [np.frombuffer(text.encode(), np.uint8) for text in texts]
 
     def decode_tokens(self, tokens: NDArray[Any], is_continuation: bool) -> str:
-        return tokens.tobytes().decode()
+        return tokens.astype(np.uint8, copy=False).tobytes().decode(errors="replace")
 
 
 def name_byte_markers(document: dict[str, Any]) -> dict[str, Any]:
@@ -171,6 +172,15 @@ class HuggingFaceTokenizer:
     def decode_tokens(self, tokens: NDArray[Any], is_continuation: bool) -> str:
         tokenizer = self._continuation if is_continuation else self._tokenizer
         return str(tokenizer.decode(tokens.tolist(), skip_special_tokens=False))
+
+
+def create_tokenizer(definition: TokenizerDefinition) -> Tokenizer:
+    """Return the tokenizer that prepared data stores as `definition`."""
+    if definition == create_byte_tokenizer_definition():
+        return ByteTokenizer()
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "tokenizer.json").write_bytes(definition.content)
+        return HuggingFaceTokenizer(directory, definition.separator_token)
 
 
 def _remove_prefix_space(step: Any) -> Any:
