@@ -9,6 +9,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
+| A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Needs a threshold beacon](merge-audits.md) |
 | A stolen secret; denial of service by members | `network/test_invalid_traffic.py`, `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
 | A replay just after a restart | `network/test_invalid_traffic.py` | [Costs a quarter of the votes](bugs/replays-after-restart.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
@@ -58,6 +59,11 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
 - `loom verify URL` takes minutes on saturated cores, and so does `loom invite` without a trusted checkpoint at a newcomer's URL. There,
   a request for old weights can wait for over 60 s without status 429.
 - A member that awaits its history does not declare that on the chain.
+- Auditors of runs do not fetch entries or bases that they lack. This was not measured under churn.
+- A merged part's header can exceed `PART_HEADER_BYTES` by 8 bytes. Correcting that changes every plan with gossip rounds.
+- `test_leases_cover_every_scheduled_part_across_eras[3]` failed under another run id, and a catch-up once stood still for eleven epochs in
+  `test_node_without_deltas_for_twelve_epochs...`. Neither was traced.
+- The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.
 - A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
 - `loom replay` refuses omitted updates that can earn credit.

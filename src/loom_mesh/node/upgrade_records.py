@@ -19,7 +19,6 @@ from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.files import write_atomic_file
 
-MAX_CAP_SHARE = 1 / 8  # Requests are not authenticated, so they must leave room for the catch-up of members.
 MAX_END_BYTES = 2**26
 PEERS_PER_ROUND = 3
 MAX_RETRY_SECONDS = 120.0  # Between two rounds.
@@ -60,7 +59,7 @@ class UpgradeRecords:
         self, kind: RecordKind, addresses: Sequence[Address], genesis: Genesis, decode: Callable[[bytes], Value]
     ) -> Value | None:
         """Ask a few random peers, and store the first record for which `decode` raises no ValueError."""
-        name, max_bytes = self._run_prefix + kind[0].encode(), MAX_END_BYTES + genesis.plan.traffic_cap_bytes
+        name, max_bytes = self._run_prefix + kind[0].encode(), MAX_END_BYTES + genesis.plan.max_delta_bytes
         for address in random.sample(addresses, min(PEERS_PER_ROUND, len(addresses))):
             try:
                 data = await asyncio.wait_for(fetch_record(address, name, max_bytes), self._timeout_seconds)
@@ -89,7 +88,7 @@ class UpgradeRecordServer:
             self._window_start_time, self._window_bytes = now, 0
         is_idle = local.state.is_finished or self._endpoint.budget.is_extended()
         has_spare_bytes = is_idle or self._endpoint.budget.count_spare_bytes() > CHUNK_BYTES
-        has_quota = has_spare_bytes and self._window_bytes < MAX_CAP_SHARE * local.plan.traffic_cap_bytes
+        has_quota = has_spare_bytes and self._window_bytes < local.plan.upgrade_record_bytes
         if (reply := self._server.create_reply(request, address, has_quota)) is None:
             return
         self._socket.send_datagram(reply, address)
