@@ -105,6 +105,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Runtime and tools
 
 - [The node core as wiring](node-core.md)
+- [Evaluating a checkpoint](evaluation.md)
 - [Sign-up and credit by person](sign-up.md)
 - [Showing whether the model learns](monitoring.md)
 - [The HTTP API and the commands](http-api.md) †
