@@ -31,7 +31,7 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
 
 | With the new draws | Cases |
 |---|---|
-| Passed before, and are now expected failures | Seeds 32 and 49 of `uneven-links-with-joiners.toml` (83 and 96 kB); six failed rounds on seed 0 (82 kB); `outage` 23 with 12 kB (81.4 kB); progress after false replies on seed 5 |
+| Passed before, and are now expected failures | Seeds 32 and 49 of `uneven-links-with-joiners.toml` (83 and 96 kB); six failed rounds on seed 0 (90 kB); equivocating leaders on home links (84 kB); `outage` 23 with 12 kB (81.4 kB); progress after false replies on seed 5 |
 | Lost their mark, although their bugs are open | `home` 8021, `mixed` 8007, `outage` 8007, `home_long_tasks` 200002, a bare quorum on seed 2, slow nodes for ten epochs, the small cap on seed 0 |
 | Still fail among further seeds | A bare quorum, 3 of 8; the small cap, 3 of 22; the cap in `home_long_tasks`, 2 of 6. None of those six lacked progress, so that gap has no test now |
 

@@ -89,13 +89,18 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     drop_locks_of_epoch_8(monkeypatch, failure_count * VIEWS_PER_ROUND)
     assert simulation.run_to_epoch(9)
     assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
+    max_bytes, cap_bytes = max(simulation.monitor.records.window_bytes), simulation.genesis.plan.traffic_cap_bytes
     if is_open:
+        assert max_bytes < 1.3 * cap_bytes  # The expected failure must not hide a larger excess.
         request.applymarker(EXCEEDS_CAP)
-    assert max(simulation.monitor.records.window_bytes) < simulation.genesis.plan.traffic_cap_bytes
+    assert max_bytes < cap_bytes
 
 
-@pytest.mark.parametrize("behavior", ["equivocate", "withhold_data", "withhold_beacon"])
-def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, behavior):
+@pytest.mark.parametrize(
+    ("behavior", "drops_locks"),
+    [("equivocate", True), ("equivocate", False), ("withhold_data", False), ("withhold_beacon", False)],
+)
+def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, request, behavior, drops_locks):
     adversary, run = (
         AdversaryConfig((behavior, "withhold_votes"), start_epoch=7),
         RunConfig(mesh=MeshConfig(payload_bytes=8000)),
@@ -115,10 +120,18 @@ def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monke
     assert simulation.run_to_epoch(1)
     monkeypatch.setattr(transition, "append_assignment", assign_attacker)
     monkeypatch.setattr(Assignment, "get_leader", select_attacker)
-    drop_locks_of_epoch_8(monkeypatch, VIEWS_PER_ROUND)  # One of an equivocator's blocks can otherwise get a quorum.
+    if drops_locks:
+        drop_locks_of_epoch_8(monkeypatch, VIEWS_PER_ROUND)
     assert simulation.run_to_epoch(10)
-    assert simulation.monitor.chain[8].entry.certificate.topic.index == VIEWS_PER_ROUND
-    assert simulation.monitor.records.violations == []
+    view = simulation.monitor.chain[8].entry.certificate.topic.index
+    may_lock = behavior == "equivocate" and not drops_locks  # One of an equivocator's blocks can get a quorum.
+    assert view == VIEWS_PER_ROUND or (may_lock and view < VIEWS_PER_ROUND)
+    records = simulation.monitor.records
+    if may_lock:
+        assert {violation.invariant for violation in records.violations} <= {"traffic"}
+        assert max(records.window_bytes) < 1.1 * simulation.genesis.plan.traffic_cap_bytes
+        request.applymarker(EXCEEDS_CAP)
+    assert records.violations == []
 
 
 @pytest.mark.parametrize(("epoch_seconds", "nominal_epoch_seconds"), [(0.3, 1), (12, 42), (60, 1.6), (240, 42)])
