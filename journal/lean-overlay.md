@@ -67,6 +67,9 @@ may be noise. The roofline is the time that the mean uplink needs for the bytes 
 | No pause in bulk data after an announcement | 22.3 | 13.0 |
 | Bulk datagrams of 620 bytes | 31.2 | 14.2 |
 
+On seed 201 (25.9 s), operations of 40 B/s gave 21.5 s, a whole proposal 23.7 s, and no newcomers 25.5 s. Without newcomers, 8 kB still
+exceeded the cap.
+
 So the pushes and the pause gain nothing measurable at 6 kB; build them last, if at all. With 15% stopped, progress reports gained nothing either
 (31.9 s without, 34.2 with), and all escalation 4.6 s. A bare quorum does not finalize without escalation.
 
@@ -93,7 +96,7 @@ Per node and starting epoch, with 10% hostile; `python -m experiments.overlay.ev
 
 Fixed neighbors make the last cell too large. Before a witness reports, the suspect must have tried drawn neighbors of its own, or
 contacted the witnesses. The bound assumes that attackers cannot choose the era's seed, and that honest peers run. In the model, running nodes
-missed up to 5 attendances in a row in runs of 6 to 8 epochs, which are too short to show 12.
+missed up to 6 attendances in a row in runs of 7 epochs, and 7 in an era change. **These runs are too short to exclude 12.**
 
 ## Options on today's overlay
 

@@ -30,7 +30,7 @@ class Settings:
     era_epoch: int = 0  # If positive, the first epoch of a second era.
     opening_epoch_count: int = 8  # The windows over which the paths of the second era open.
 
-    # Design options; journal/lean-overlay.md has the gain of each.
+    # Design options; journal/lean-overlay.md has the measured gains.
     lead_epoch_count: int = 2  # The exchange may run this many epochs ahead of consensus.
     datagram_bytes: int = 1280  # Of bulk data.
     has_push: bool = True  # A node subscribes to the certificates of one neighbor.
