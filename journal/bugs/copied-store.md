@@ -26,3 +26,6 @@ the only cost is one `--first-start` for each founder of their successor.
 **Open.** A snapshot of a disk or virtual machine keeps the markers, so [each start asks peers](disk-snapshots.md).
 
 **Test.** `tests/cli/test_restored_keys.py`.
+
+Once a log without an origin counted as a copy, a tester found that a kill of `loom migrate` between the successor's log and its origin left a founder
+without a log. The origin is now written first (`tests/node/test_vote_log_transfer.py`).

@@ -140,8 +140,8 @@ def transfer_generated_log(directory: DataDirectory, genesis: Genesis) -> None:
 
 def _create_missing_log(directory: DataDirectory, store: DiskStore) -> None:
     if store.read_record(VOTE_LOG_KEY) is None:
+        _write_origin(directory, store.directory, _INITIAL_LOG)  # First, since a log without it counts as a copy.
         create_initial_log(store)
-        _write_origin(directory, store.directory, _INITIAL_LOG)
 
 
 def is_local_store(directory: DataDirectory, store_path: Path) -> bool:
