@@ -35,6 +35,7 @@ def test_elapsed_time_includes_the_last_upload(has_overlap, expected_seconds):
     assert schedule.compute_elapsed_seconds() == pytest.approx(expected_seconds)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform == "win32", reason="the peers are forked")
 def test_sweep_trains_with_every_method(capfd, monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)

@@ -66,6 +66,7 @@ def migrated(request, run_loom, create_stored_chain):
     return directory
 
 
+@pytest.mark.slow
 def test_downloaded_run_opens_as_a_directory(run_loom, migrated):
     options = f"ada --device numpy --run-id {(predecessor := read_genesis(migrated).predecessor).run_id.hex()}"
     assert run_loom(f"export {options} --output-directory expected").exit_status == 0

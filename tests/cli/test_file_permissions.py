@@ -42,6 +42,7 @@ def test_read_only_file_is_named(run_loom, create_stored_chain, name):
         assert exit_status and f"{name}: its mode is 500" in output and "MiB free" not in output
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform == "win32" or os.getuid() != 0, reason="only root can change an owner")
 def test_foreign_owner_matters_only_for_the_files_of_the_store(run_loom, create_stored_chain):
     directory = create_stored_chain().directory

@@ -56,6 +56,7 @@ def wait_for_log(process, name, pattern):
         time.sleep(0.1)
 
 
+@pytest.mark.slow
 def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start_node):
     address = f"127.0.0.1:{find_free_udp_port()}"
     run_loom(f"keygen --name ada --advertise {address} --data-directory ada")
@@ -95,6 +96,7 @@ def submit_change(run_loom, change):
     return run_loom(f"steer submit change.json --data-directory ada --timeout {TIMEOUT_SECONDS}")
 
 
+@pytest.mark.slow
 def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody_else(run_loom, start_node, founder):
     used, revoked = run_loom("invite --count 2 --source ada").stdout.split()
     Path("mail.txt").write_text(f"{used[:70]}\n{used[70:]}\n", encoding="utf-8-sig", newline="\r\n")
@@ -109,6 +111,7 @@ def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody
     assert "damaged" in run_loom(f"node --invitation {used[:-9]}").stderr
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("invitation_state", ["used", "revoked", "rotated", "rotated ticket"])
 def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, founder, invitation_state):
     def check_admission(name):
@@ -139,6 +142,7 @@ def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, fou
     assert check_admission(checked_name) == ["FAIL"]
 
 
+@pytest.mark.slow
 def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_node, founder):
     keys = [run_loom(f"steer keygen {index}.key").stdout.strip() for index in range(3)]
     Path("new.toml").write_text("[data]\nseed = 7")
@@ -160,6 +164,7 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
     assert (result := run_loom("verify --device numpy --workers 1 ada")).exit_status == 0, result.stderr
 
 
+@pytest.mark.slow
 def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_options(run_loom, start_node):
     names, ports = ("ada", "bob", "cyd"), [find_free_udp_port() for _ in range(3)]
     for name, options in zip(names, [f"--advertise 127.0.0.1:{ports[0]}", "", ""], strict=True):
@@ -192,6 +197,7 @@ def wait_for_state(is_expected):
     return state
 
 
+@pytest.mark.slow
 def test_run_adopts_the_weights_of_an_older_epoch_and_verifies(run_loom, founder):
     wait_for_state(lambda state: state.epoch >= 20)
     assert (result := submit_change(run_loom, "adopt 20")).exit_status == 0, result.stderr

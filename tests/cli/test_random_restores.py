@@ -39,6 +39,7 @@ def restore_backup(backup_path, deleted_pattern):
     shutil.copytree(backup_path, DIRECTORY.path, dirs_exist_ok=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_founder_starts_with_its_latest_vote_log_or_after_a_restore_with_none(
     run_loom, create_stored_chain, monkeypatch, seed

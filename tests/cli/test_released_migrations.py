@@ -241,6 +241,7 @@ def count_inherited_tasks(state, genesis, name):
     return sum(len(epochs) for tasks, epochs in owned if genesis.predecessor.run_id.startswith(tasks.run_prefix))
 
 
+@pytest.mark.slow
 def test_members_and_newcomers_follow_one_founder_and_prove_their_open_tasks(run_loom, read_output, nodes):
     read_output(f"{MIGRATE} node0 --members node0/member.json")
     read_output("keygen --reuse-key --first-start --data-directory node0")  # The stored directory is a copy.
@@ -270,6 +271,7 @@ def test_members_and_newcomers_follow_one_founder_and_prove_their_open_tasks(run
     read_output("verify --device numpy --workers 1 --last-epoch 4 node0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("run_name", ["protocol_1"], indirect=True)
 def test_registry_of_release_0_2_0_trains_on_with_its_credit_and_bans(read_output, nodes, run_name):
     names = REGISTRIES[run_name]

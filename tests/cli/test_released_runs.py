@@ -127,6 +127,7 @@ def test_successor_keeps_weights_keys_and_credit_and_the_old_run_stays_whole(dir
         assert np.abs(weight - old_weights[name]).max() <= np.abs(weight).max() / 2**11  # Rounding to 16 bits.
 
 
+@pytest.mark.slow
 def test_migration_that_crashes_at_any_sync_loses_nothing_and_can_be_repeated(
     directory, expected, run_loom, monkeypatch
 ):
@@ -176,6 +177,7 @@ def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_
     assert "will download" in result.stdout and read_genesis(behind) == read_genesis(directory)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_vote_logs", [True, False])
 def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_weights(
     stored_chain, run_loom, has_vote_logs

@@ -178,6 +178,7 @@ def test_newer_genesis_is_reported_as_a_version_mismatch(run_loom, initialized_r
     assert re.search("version=99 is invalid: expected [0-9]+; install the release", result.stdout)
 
 
+@pytest.mark.slow
 def test_prepared_data_is_pinned_in_the_genesis(run_loom, initialized_run):
     Path("code").mkdir()
     for index in range(40):

@@ -87,6 +87,7 @@ def test_altered_genesis_is_refused_under_the_run_id(run_loom, stored_chain, com
     assert read_result(run_loom, command, options)
 
 
+@pytest.mark.slow
 def test_altered_store_gives_the_true_successor_or_none(run_loom, stored_chain):
     def read_predecessor():
         result = migrate_chain(run_loom, stored_chain, path="copy")
@@ -109,6 +110,7 @@ def test_altered_store_of_a_release_gives_the_true_result_or_fails(run_loom, com
     assert expected and results.keys() | {expected} == {expected, None}, results
 
 
+@pytest.mark.slow
 def test_every_altered_export_fails_verification(run_loom, stored_chain):
     def is_verified():
         return run_loom("verify --model model", stored_chain.directory.path).exit_status == 0

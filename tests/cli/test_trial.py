@@ -1,6 +1,7 @@
 import pytest
 
 
+@pytest.mark.slow
 def test_trial_prints_falling_losses_that_do_not_depend_on_the_workers(run_loom):
     result = run_loom("trial run.toml --group-count 5 --epochs 20 --workers 1")
     rows = [line.split() for line in result.stdout.splitlines()[-10:]]

@@ -55,6 +55,7 @@ def tamper_with_store(chain, archive, generator):
             store.delete_snapshot(4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["export", "verify", "replay", "credits"])
 def test_tampered_directory_gives_the_true_result_or_fails(run_loom, stored_chain, command):
     options = {"export": "--device numpy --output-directory model", "credits": ""}

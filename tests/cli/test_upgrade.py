@@ -131,6 +131,7 @@ def find_nonce_epoch(name, observer):
     return None
 
 
+@pytest.mark.slow
 def test_staged_nodes_upgrade_and_offline_and_restored_nodes_follow(mesh, tmp_path):
     executable, founders = create_build(tmp_path / "next", NEXT_PROTOCOL), ["ada", "bob", "cyd", "dan"]
     for name in [*founders, "eve"]:
@@ -203,6 +204,7 @@ def remove_last_block(name):
     shutil.rmtree(directory.upgrades_path, ignore_errors=True)
 
 
+@pytest.mark.slow
 def test_two_upgrades_survive_kills_and_the_departure_of_every_founder_with_an_address(mesh, tmp_path):
     first, second = (create_build(tmp_path / str(version), version) for version in (NEXT_PROTOCOL, NEXT_PROTOCOL + 1))
     mesh.create_key("ada", is_public=True)

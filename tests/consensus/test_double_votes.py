@@ -37,6 +37,7 @@ def test_double_vote_bans_its_signer(kind, delay_seconds, monkeypatch):
     assert set(simulation.monitor.latest_state.banned) == {6}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_crashes_and_a_lost_disk_cause_no_double_vote(seed, monkeypatch):
     digests, sign_vote = {}, LocalState.sign_vote

@@ -65,6 +65,7 @@ def test_smallest_meshes_finalize(node_count):
     assert Simulation(create_small_config(node_count=node_count)).run_to_epoch(3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "seed", [*range(12), 551, 833, 1503, 1302, 2449]
 )  # The last three delay datagrams by up to 10 s.
@@ -82,11 +83,13 @@ def test_finalization_resumes_within_three_epoch_durations(action, node_count):
     assert chain[epoch + 1].time - 170 < 3 * (chain[3].time - chain[1].time) / 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
 def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(family, seed):
     assert run_seed(family, seed).violations == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
 def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, request, family, seed):
     """It was the default of release 0.2.0, and `payload_bytes` still allows it."""
@@ -98,6 +101,7 @@ def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkey
     assert violations == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("family", "seed", "reason"),
     [

@@ -50,6 +50,7 @@ def test_only_the_budget_and_the_planner_act_on_the_cap():
     assert readers == {"chain/planner.py", "node/status_reporter.py", *budget_modules}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("action", ["partition", "crash"])
 @pytest.mark.parametrize("outbound_only_fraction", [0, 0.8], ids=["public links", "home links"])
 def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_fraction, action, request):
@@ -78,6 +79,7 @@ def drop_locks_of_epoch_8(monkeypatch, view_count):
     monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("outbound_only_fraction", "failure_count", "seed", "is_open"),
     [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, True), (0, 6, 1, True), (0.8, 3, 0, True)],
@@ -159,6 +161,7 @@ def test_node_with_a_full_window_catches_up_after_a_partition():
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch), 50)
 
 
+@pytest.mark.slow
 def test_attacker_that_keeps_requesting_in_long_epochs_causes_no_overrun(request):
     settings = {"node_count": 20, "training_seconds": 180, "adversary": AdversaryConfig(("drain_servers",))}
     violations = []

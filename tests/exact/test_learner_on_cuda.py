@@ -51,6 +51,7 @@ def train_model(backend, model, epoch_count):
     return b"".join(learner.serialize_checkpoint(checkpoint))
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(count_cuda_devices(), reason="the GPU runs the kernels")
 def test_interpreted_triton_kernels_give_the_same_checkpoint(monkeypatch):
     pytest.importorskip("triton")

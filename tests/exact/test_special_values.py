@@ -24,6 +24,7 @@ def assert_matches_reference(backend, compute_results):
         np.testing.assert_array_equal(backend.download_array(actual), expected, f"result {index}", strict=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("special_value", "shape"),
     [

@@ -40,6 +40,7 @@ def test_group_that_cannot_attest_is_left_out():
     assert simulation.run_until(lambda: all(simulation.monitor.latest_state.recent[-1].commitments))
 
 
+@pytest.mark.slow
 def test_no_node_of_a_fault_free_mesh_falls_behind_at_the_default_payload():
     simulation = run_simulation(SimulationConfig(seed=1, node_count=31, epoch_count=40))
     events = simulation.monitor.records.events
@@ -54,11 +55,13 @@ def measure_slow_node_ratio(epoch_count, seed=0):
     return slow.median_epoch_seconds / even.median_epoch_seconds
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("epoch_count", [10, 30])
 def test_default_plan_absorbs_a_fifth_of_slow_nodes(epoch_count):
     assert measure_slow_node_ratio(epoch_count) < 1.15
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("epoch_count", "seed", "is_open"), [(10, 1, False), (30, 2, True)])
 def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(request, epoch_count, seed, is_open):
     ratio = measure_slow_node_ratio(epoch_count, seed)

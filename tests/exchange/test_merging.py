@@ -66,6 +66,7 @@ def test_other_group_takes_over_a_merge_that_keeps_failing(start_mesh):
     assert list_contributor_masks(simulation, 9) == [0b1111] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("can_train", [False, True])
 def test_merge_does_not_alternate_between_failed_groups(start_mesh, can_train):
     def is_dropped(assignment, receiver, message):

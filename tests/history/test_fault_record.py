@@ -117,6 +117,7 @@ def record_faults(mesh):
     return last_epoch
 
 
+@pytest.mark.slow
 def test_clients_get_no_wrong_answer_while_nodes_fail(tmp_path):
     mesh = RecordedMesh(tmp_path, f"127.77.{os.getpid() >> 7 & 255}.{1 + os.getpid() % 128}")
     try:

@@ -61,6 +61,7 @@ def run_epoch(learner, checkpoint, settings, residual=None):
     return learner.apply_delta(checkpoint, settings, merge_sketches(learner, settings, {0: update.slices})), update
 
 
+@pytest.mark.slow
 def test_more_groups_reach_a_lower_loss():
     learner = create_learner(depth=3)
     losses = [

@@ -47,6 +47,7 @@ def test_deferral_grows_with_the_logarithm_of_the_registry_size(registry_size, e
     assert count_deferral_epochs(registry_size) == expected_count
 
 
+@pytest.mark.slow
 def test_reserve_of_the_daily_limit_outlasts_deferred_departures():
     leave_at_daily_limit(simulation := start_mesh(20))
     check_remaining_mesh(simulation)

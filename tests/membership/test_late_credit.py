@@ -175,6 +175,7 @@ def test_all_nodes_serve_the_late_proofs_of_a_retired_run_that_its_successor_inh
     ] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_migrated", [False, True])
 def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(monkeypatch, is_migrated):
     simulation = Simulation(create_small_config({"group_count": 1, "era_epochs": 8}, node_count=6))

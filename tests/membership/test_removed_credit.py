@@ -37,6 +37,7 @@ def test_removed_node_gets_credit_up_to_its_ban(monkeypatch, node_count, period_
     assert simulation.get_credit(owner) == ban_epoch
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("return_epoch", [60, 60 + PROOF_WINDOW_EPOCHS])
 def test_node_that_was_removed_while_offline_proves_its_tasks_when_it_returns(return_epoch):
     simulation = start_simulation()
@@ -49,6 +50,7 @@ def test_node_that_was_removed_while_offline_proves_its_tasks_when_it_returns(re
     assert owner.index not in simulation.monitor.latest_state.registry
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("event", ["end", "migration", "expiry"])
 def test_removed_node_proves_its_tasks_without_getting_the_chain(monkeypatch, event):
     monkeypatch.setattr(banned_senders, "PROOF_WINDOW_EPOCHS", 8)

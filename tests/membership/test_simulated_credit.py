@@ -111,6 +111,7 @@ def test_node_that_returns_after_its_periods_have_expired_gets_all_credit():
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], min(20, removal_epoch + 2))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("exchange", "return_epoch"), [("direct", 28), ("gossip", 90)])
 def test_tasks_before_a_crash_are_credited_whenever_the_node_returns(period_epochs, exchange, return_epoch):
     simulation = start_mesh(EXCHANGE_SETTINGS[exchange], node_count=8)

@@ -63,6 +63,7 @@ def drop_weight_chunks(monkeypatch, core):
     monkeypatch.setattr(core.router, "route_message", filter_message)
 
 
+@pytest.mark.slow
 def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
     join_counts, handle_message = Counter(), Membership.handle_message
 
@@ -194,6 +195,7 @@ def test_founder_whose_account_has_expired_returns_with_its_credit(monkeypatch):
     assert simulation.get_credit(founder) == credit > 0
 
 
+@pytest.mark.slow
 def test_newcomer_earns_credit_in_the_era_in_which_it_joins():
     simulation = start_mesh({"era_epochs": 256}, training_seconds=0.5)
     newcomer = simulation.admit_host()

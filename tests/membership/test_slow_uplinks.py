@@ -6,6 +6,7 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 SIXTEENFOLD_TRAFFIC = {"payload_bytes": 48_000, "traffic_fraction": 0.32, "uplink_bits_per_second": 250_000}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mesh_settings", [None, SIXTEENFOLD_TRAFFIC], ids=["stand_in", "sixteenfold_traffic"])
 def test_running_nodes_with_a_twentieth_of_the_planned_uplink_stay_registered(request, mesh_settings):
     simulation = Simulation(create_small_config(mesh_settings, node_count=16, outbound_only_fraction=0.7))

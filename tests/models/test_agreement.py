@@ -138,6 +138,7 @@ def test_rules_permit_no_fork(can_fork, model):
     assert not can_fork(model)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "model",
     [

@@ -58,6 +58,7 @@ def test_stalled_audits_neither_block_finalization_nor_accumulate():
     assert max(sum(map(host.process.jobs.count_jobs, queues)) for host in simulation.hosts) == 1
 
 
+@pytest.mark.slow
 def test_audits_on_saturated_cores_are_not_dropped(monkeypatch):
     submit_job = VirtualJobRunner.submit_job
 

@@ -54,6 +54,7 @@ def splice_records(record, donors, generator):
     return replace(record, **{field.name: generator.choice(values or [value])})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_handlers_survive_mutations_of_all_traffic(seed):
     generator, fuzzed_types, donors = random.Random(seed), set(), collections.deque(maxlen=30)
@@ -111,6 +112,7 @@ def count_reachable_objects(root, boundary):
     return len(seen)
 
 
+@pytest.mark.slow
 def test_memory_of_the_core_levels_off():
     simulation = Simulation(
         create_small_config({"audit_fraction": 0.2, "audit_run_epochs": 1}, node_count=5, loss_fraction=0.02)

@@ -49,12 +49,14 @@ def check_alarm_and_bans(simulation, members):
     return alarm
 
 
+@pytest.mark.slow
 @ROUNDS
 def test_forged_merge_raises_an_alarm_and_bans_its_signers(max_fan_in):
     simulation = create_simulation({"max_fan_in": max_fan_in})
     assert check_alarm_and_bans(simulation, capture_first_merger(simulation, "forge_merge")).merge_role
 
 
+@pytest.mark.slow
 @ROUNDS
 def test_forged_sketch_under_the_true_commitment_raises_an_alarm_and_bans_its_signers(max_fan_in):
     simulation = create_simulation({"max_fan_in": max_fan_in, "audit_run_epochs": 12})
@@ -62,6 +64,7 @@ def test_forged_sketch_under_the_true_commitment_raises_an_alarm_and_bans_its_si
     assert not check_alarm_and_bans(simulation, members).merge_role
 
 
+@pytest.mark.slow
 def test_withheld_inputs_raise_an_alarm_and_ban_nobody(monkeypatch):
     monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 10)  # The case lasts four deadlines.
     simulation = create_simulation({})
@@ -83,6 +86,7 @@ def finish_run(simulation):
     return {(case.epoch, case.is_jury) for case in cases if case.merge_role}
 
 
+@pytest.mark.slow
 @ROUNDS
 def test_churn_raises_no_alarm(max_fan_in):
     settings = {"max_fan_in": max_fan_in, "era_epochs": 16, "final_epoch": 40}
@@ -90,6 +94,7 @@ def test_churn_raises_no_alarm(max_fan_in):
     assert len(finish_run(simulation)) >= 20
 
 
+@pytest.mark.slow
 def test_jury_passes_a_merge_whose_auditor_is_silent():
     simulation = create_simulation({"final_epoch": 6})
     assert simulation.run_until(lambda: get_state(simulation).audits.pending)
@@ -120,6 +125,7 @@ def test_retained_inputs_do_not_accumulate():
     assert 1 <= slot_count <= get_state(simulation).audits.passed_count + 5  # The pipeline and two finalized epochs.
 
 
+@pytest.mark.slow
 def test_juror_fetches_the_blocks_that_precede_its_registration(monkeypatch):
     for name in ("list_ledger_share", "list_extra_entries", "list_extra_deltas", "iterate_holdings"):
         monkeypatch.setattr(scan, name, lambda *_: [])  # In a large mesh, a newcomer holds only some segments.

@@ -73,6 +73,7 @@ class Member:
         return list(signed)
 
 
+@pytest.mark.slow
 def test_member_that_missed_epochs_replays_them_and_signs_only_open_ones(finished_core):
     member = Member(finished_core, task_seconds=1).follow_epochs([0, 1, 20, 21])
     assert list(member.results) == list(range(1, 24))

@@ -110,6 +110,7 @@ def assert_first_node_trains_and_votes(nodes, has_lost_log=False):
     advance_epochs(nodes[1], 3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk_state", ["intact", "old", "empty", "corrupt"])
 def test_killed_node_recovers(nodes, tmp_path, disk_state):
     node, store_path = nodes[0], nodes[0].directory.store_path
@@ -132,6 +133,7 @@ def test_killed_node_recovers(nodes, tmp_path, disk_state):
     assert store_path.with_name("store.corrupt-1").exists() == (disk_state == "corrupt")
 
 
+@pytest.mark.slow
 def test_node_reopens_a_store_that_is_damaged_while_it_runs(nodes):
     for path in nodes[0].directory.store_path.glob(f"{DATABASE_NAME}*"):
         if not path.name.endswith("-shm"):
@@ -151,6 +153,7 @@ def test_node_resumes_when_its_disk_accepts_writes_again(nodes):
     assert_first_node_trains_and_votes(nodes)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("nodes", ["::1"], indirect=True)
 def test_ipv6_mesh_resumes_after_all_nodes_are_killed(nodes):
     for node in nodes:
@@ -162,6 +165,7 @@ def test_ipv6_mesh_resumes_after_all_nodes_are_killed(nodes):
     assert_first_node_trains_and_votes(nodes)
 
 
+@pytest.mark.slow
 def test_node_raises_the_divergence_alarm_from_the_loss_of_a_peer(nodes):
     nodes[1].stop_process()
     with nodes[1].directory.open_store() as store:
@@ -180,6 +184,7 @@ def test_node_raises_the_divergence_alarm_from_the_loss_of_a_peer(nodes):
     assert "from 2.000 to 3.000" in alarm
 
 
+@pytest.mark.slow
 def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):
     def read_start_error():
         return subprocess.run(nodes[0].command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS).stderr
@@ -199,6 +204,7 @@ def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):
     assert "use another data directory" in read_start_error()
 
 
+@pytest.mark.slow
 def test_damaged_store_does_not_cancel_a_stop(nodes):
     node = nodes[0]
     node.stop_process()

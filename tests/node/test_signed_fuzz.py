@@ -67,6 +67,7 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 def test_mesh_survives_mutated_messages_of_a_node_that_it_neither_ignores_nor_bans(seed, monkeypatch):
     """Otherwise most peers drop its messages after a few epochs, so that later mutations reach no handler."""

@@ -59,6 +59,7 @@ def test_joiner_explains_missing_credit_only_after_it_has_synced():
         assert ("did not run the task" if status.node_id in registries[epoch] else "was not registered") in reason
 
 
+@pytest.mark.slow
 def test_download_of_blocks_is_no_stall():
     simulation = create_simulation(Fault(400, "join"))
     simulation.advance_time(401)
@@ -80,6 +81,7 @@ def test_node_that_follows_the_blocks_without_their_weights_is_stalled(monkeypat
     assert "slow to send" in core.get_status().stall_reason
 
 
+@pytest.mark.slow
 def test_paused_node_still_lists_its_missed_epochs_much_later():
     simulation = create_simulation(Fault(20, "pause", (0,), duration_seconds=90))
     simulation.advance_time(110)

@@ -65,6 +65,7 @@ def test_merged_work_is_credited_after_a_restart_of_all_nodes():
     assert credited >= {(epoch, host.index) for epoch in (4, 5, 6) for host in simulation.hosts}
 
 
+@pytest.mark.slow
 def test_slow_member_starts_no_task_that_the_next_finalization_would_make_stale():
     lags, late_count = set(), 0
     for factor in (5, 6, 12):

@@ -31,6 +31,7 @@ def has_all_slices(simulation, host, last_epoch):
     return all(digest in host.disk.blobs for manifest in manifests for digest in list_part_digests(manifest))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("action", "disk"),
     [
@@ -74,6 +75,7 @@ def test_corrupt_entry_before_the_last_snapshot_is_fetched_again():
     assert simulation.run_until(lambda: "entry/2" in simulation.hosts[0].disk.records)
 
 
+@pytest.mark.slow
 def test_history_outlives_all_genesis_nodes():
     simulation = Simulation(create_small_config(node_count=5))
     simulation.run_to_epoch(3)
@@ -224,6 +226,7 @@ def test_finished_run_stays_fetchable():
     assert simulation.monitor.latest_state.is_finished and has_all_slices(simulation, joiner, 5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_random_faults_with_lost_disks(seed):
     assert run_seed("recovery", seed).violations == []

@@ -46,6 +46,7 @@ def test_sole_founder_slows_down_until_its_newcomers_are_registered():
     assert count_epochs_until_registered(simulation, 100) < 80
 
 
+@pytest.mark.slow
 def test_sole_public_node_serves_two_newcomers_behind_symmetric_nats():
     simulation = Simulation(create_small_config(node_count=7, outbound_only_fraction=6 / 7))
     assert simulation.run_to_epoch(40)
@@ -53,6 +54,7 @@ def test_sole_public_node_serves_two_newcomers_behind_symmetric_nats():
     assert count_epochs_until_registered(simulation, 50) < 50
 
 
+@pytest.mark.slow
 def test_three_public_nodes_with_a_slow_and_a_hostile_one_serve_newcomers_behind_symmetric_nats():
     simulation = Simulation(create_small_config(node_count=8, outbound_only_fraction=5 / 8))
     assert simulation.run_to_epoch(30)
@@ -81,6 +83,7 @@ def slow_catch_up_requests():
     return keys
 
 
+@pytest.mark.slow
 def test_slow_newcomer_repairs_no_history_before_its_weights(slow_catch_up_requests):
     assert {key.stream for key in slow_catch_up_requests}.isdisjoint(HISTORY_STREAMS)
 

@@ -44,6 +44,7 @@ def test_founder_whose_log_is_ahead_of_its_ledger_is_not_caught_up():
     assert not host.process.core.get_status().is_caught_up
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("node_count", "partition_time", "crash_time", "downtime_seconds", "end_time"),
     [(13, 150, 160, 5, 340), (46, 20, 21, 1, 60)],
@@ -83,6 +84,7 @@ def list_violations_of_late_founders(config, nodes):
     return simulation.monitor.records.violations
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("node_count", [19, 37, 76])
 def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(node_count):
     config = create_small_config(node_count=node_count)

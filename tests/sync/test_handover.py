@@ -45,6 +45,7 @@ def list_invariants(simulation):
     return sorted({violation.invariant for violation in simulation.monitor.records.violations})
 
 
+@pytest.mark.slow
 def test_founders_that_leave_together_hand_every_epoch_to_a_majority_of_the_rest(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8, node_count=7)
     newcomers = admit_newcomers(monkeypatch, simulation)
@@ -55,6 +56,7 @@ def test_founders_that_leave_together_hand_every_epoch_to_a_majority_of_the_rest
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_founders_hand_over_to_newcomers_that_register_during_their_departure(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     founders = simulation.hosts[:4]
@@ -153,6 +155,7 @@ def test_checker_fails_departures_without_a_handover(monkeypatch):
     assert list_invariants(simulation) == ["custody"]
 
 
+@pytest.mark.slow
 def test_initial_weights_are_handed_over(monkeypatch):
     simulation, _, predecessor = start_successor(monkeypatch)
     assert simulation.run_to_epoch(OLD_EPOCHS[-1])
@@ -162,6 +165,7 @@ def test_initial_weights_are_handed_over(monkeypatch):
     assert sum(not any(archive.iterate_missing_blobs(predecessor.weights_root)) for archive in archives) >= 2
 
 
+@pytest.mark.slow
 def test_leaver_waits_while_nothing_can_be_fetched_and_serves_its_epochs_after_a_forced_stop(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     with monkeypatch.context() as patch:
@@ -178,6 +182,7 @@ def test_leaver_waits_while_nothing_can_be_fetched_and_serves_its_epochs_after_a
     assert simulation.run_until(lambda: count_min_delta_holders(simulation, newcomers) >= 2)
 
 
+@pytest.mark.slow
 def test_leaver_does_not_wait_for_data_that_is_corrupt_on_every_holder(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     newcomers = admit_newcomers(monkeypatch, simulation)
@@ -223,6 +228,7 @@ def test_message_holds_the_earliest_ranges_and_no_epoch_beyond_the_ledger():
     assert EpochSet.from_message(CustodyReport(False, ((2, 2**31 - 1), (2**31 - 1, 0)), ()), 3) == EpochSet(0b1100)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rechecks_leavers", [True, False])
 def test_waiting_leavers_hand_over_to_a_leaver_that_restarts_and_stays(monkeypatch, rechecks_leavers):
     if not rechecks_leavers:
@@ -255,6 +261,7 @@ def test_public_leaver_hands_over_to_members_behind_nat_before_its_reachability_
     assert next(events).fields["holder_count"] == 2
 
 
+@pytest.mark.slow
 def test_epochs_with_one_holder_are_handed_over_again_if_a_leaver_returns_during_the_round(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     founders = simulation.hosts[:4]

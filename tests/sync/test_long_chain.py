@@ -41,6 +41,7 @@ def has_delta(simulation, host, epoch):
     return host.disk.blobs.keys() >= set(list_part_digests(simulation.monitor.chain[epoch].entry.manifest))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("ticket_epoch", "min_join_epoch"), [(20, 0), (68, 128)])
 def test_old_epochs_and_an_old_ticket_outlive_all_founders(ticket_epoch, min_join_epoch):
     old_epochs = range(1, ticket_epoch + 5)
@@ -99,6 +100,7 @@ def test_interrupted_download_resumes_its_snapshot_and_leaves_no_loose_chunk():
     assert not any(len(blob) == 4096 for blob in joiner.disk.blobs.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("join_epoch", "newcomer_count"), [(27, 4), (28, 10)])
 def test_node_that_missed_ten_epochs_votes_within_ten_while_newcomers_download(join_epoch, newcomer_count):
     simulation = start_mesh(20, node_count=12, checkpoint_bytes=1_000_000)

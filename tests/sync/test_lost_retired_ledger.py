@@ -32,6 +32,7 @@ def test_status_names_the_old_epochs_for_which_a_newcomer_waits(simulation):
     assert "old epochs" in describe_activity(core.get_status())
 
 
+@pytest.mark.slow
 def test_lost_segments_together_delay_a_join_no_longer_than_one(simulation):
     first_epoch = simulation.monitor.latest_state.epoch
     joiner = simulation.admit_host()

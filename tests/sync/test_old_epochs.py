@@ -74,6 +74,7 @@ async def fetch_epochs(simulation, core, epochs):
     restorer.close()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("replica_count", [4, 3])
 def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(monkeypatch, replica_count):
     monkeypatch.setattr(restoration, "POLL_INTERVAL_SECONDS", 0)
@@ -108,6 +109,7 @@ def test_entry_backfill_is_not_limited_by_the_scan_rate(monkeypatch):
     assert all(map(joiner.process.core.archive.find_entry, OLD_EPOCHS))
 
 
+@pytest.mark.slow
 def test_newcomers_without_the_ledger_register_only_while_a_quorum_holds_it(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     with monkeypatch.context() as patch:
@@ -153,6 +155,7 @@ def start_successor(monkeypatch):
     return simulation, learner, predecessor
 
 
+@pytest.mark.slow
 def test_initial_weights_of_a_successor_outlive_all_founders(monkeypatch):
     simulation, learner, predecessor = start_successor(monkeypatch)
     hosts = replace_founders(simulation)
@@ -164,6 +167,7 @@ def test_initial_weights_of_a_successor_outlive_all_founders(monkeypatch):
     assert simulation.rules.hash_checkpoint(learner, restored) == predecessor.weights_root
 
 
+@pytest.mark.slow
 def test_lost_segment_blocks_no_join_and_no_other_segment():
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     for host in simulation.hosts:

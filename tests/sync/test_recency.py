@@ -82,6 +82,7 @@ def test_founder_that_is_suspended_during_its_first_task_does_not_start_the_seco
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("training_seconds", [0.2, 6])
 @pytest.mark.parametrize("uplink_bits_per_second", [3e5, 5e6])
 @pytest.mark.parametrize("pipeline_depth", [2, 3])

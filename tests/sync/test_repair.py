@@ -67,6 +67,7 @@ def finish_run(node_count):
     return simulation
 
 
+@pytest.mark.slow
 def test_repair_downloads_a_state_of_4000_accounts_and_keeps_its_chunks_across_a_restart(monkeypatch, large_state):
     simulation = start_mesh(52)
     host, fetch_blob, received = simulation.hosts[0], Channel.fetch_blob, []
@@ -85,6 +86,7 @@ def test_repair_downloads_a_state_of_4000_accounts_and_keeps_its_chunks_across_a
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_newcomer_skips_to_a_state_of_4000_accounts(large_state):
     simulation = start_mesh(52)
     for host in simulation.hosts:  # On a long chain, the entries would take longer than the state.
@@ -94,6 +96,7 @@ def test_newcomer_skips_to_a_state_of_4000_accounts(large_state):
     assert len(list_event_epochs(simulation, joiner, "skipped")) == 1
 
 
+@pytest.mark.slow
 def test_unobtainable_share_is_not_stored_as_complete_and_is_fetched_once_a_holder_returns():
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     entries = [host.disk.records.pop("entry/20") for host in simulation.hosts]
@@ -110,6 +113,7 @@ def test_unobtainable_share_is_not_stored_as_complete_and_is_fetched_once_a_hold
     assert count_min_entry_holders([joiner]) == 1
 
 
+@pytest.mark.slow
 def test_share_is_not_given_up_while_peers_hold_it(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     monkeypatch.setattr(Plan, "history_peer_bytes", 0)
@@ -142,6 +146,7 @@ def test_old_segment_of_a_large_mesh_is_assigned_to_over_a_third_of_the_nodes(co
     assert len(holders) > (len(keys) - 1) // 3
 
 
+@pytest.mark.slow
 def test_extra_holders_keep_and_fetch_deltas_that_other_nodes_prune(monkeypatch):
     monkeypatch.setattr(layout, "MAX_REPLICA_ONLY_NODE_COUNT", 0)
     monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0)
@@ -237,6 +242,7 @@ def test_damaged_snapshot_of_a_finished_run_is_recomputed_for_a_newcomer():
     assert simulation.run_until(lambda: core.tip.state.is_finished)
 
 
+@pytest.mark.slow
 def test_node_returns_after_it_slept_until_its_account_expired():
     simulation = start_mesh(4, node_count=5)
     sleeper, monitor = simulation.hosts[0], simulation.monitor

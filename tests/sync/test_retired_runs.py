@@ -81,6 +81,7 @@ def count_min_holders(hosts, old):
     return min(sum(holds_epoch(archive, epoch) for archive in archives) for epoch in range(1, LAST_EPOCH + 1))
 
 
+@pytest.mark.slow
 def test_two_retired_runs_outlive_all_of_their_nodes(monkeypatch):
     first = start_mesh(LAST_EPOCH)
     second = migrate_mesh(monkeypatch, first)
@@ -93,6 +94,7 @@ def test_two_retired_runs_outlive_all_of_their_nodes(monkeypatch):
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_downloaded_run_survives_the_next_migration(monkeypatch):
     first = start_mesh(LAST_EPOCH)
     second = migrate_mesh(monkeypatch, first, holder_count=1)
@@ -100,6 +102,7 @@ def test_downloaded_run_survives_the_next_migration(monkeypatch):
     assert count_min_holders(migrate_mesh(monkeypatch, second).hosts[1:], first) == 3
 
 
+@pytest.mark.slow
 def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):
     old = start_mesh(LAST_EPOCH)
     simulation = migrate_mesh(monkeypatch, old, holder_count=1)
@@ -279,6 +282,7 @@ def test_summary_of_genesis_version_2_cannot_add_settings(tmp_path):
     assert not run_summary.open_summary(msgspec.msgpack.encode(replace(genesis, seed=b"other")), end, MemoryStore())
 
 
+@pytest.mark.slow
 def test_retired_run_with_larger_parts_than_its_successor_is_handed_over(monkeypatch):
     monkeypatch.setitem(globals(), "LAST_EPOCH", 4)
     settings = {"snapshot_interval_epochs": 2, "group_count": 1, "max_direct_group_count": 4, "traffic_fraction": 0.12}
@@ -313,6 +317,7 @@ def test_retired_run_with_parts_above_a_quarter_of_the_cap_is_handed_over(monkey
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_part_in_pieces_arrives_although_a_source_forges_pieces(monkeypatch, is_silent):
     """A silent source sends only the first piece, so that an honest one completes the invalid part."""

@@ -76,6 +76,7 @@ def test_status_permits_no_restore_after_a_snapshot_until_the_passed_deltas_are_
     assert list_missing_deltas(simulation, [host]) == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("follows_status", [True, False])
 def test_restores_of_all_members_keep_every_delta(request, follows_status):
     simulation, epochs = start_mesh(28, checkpoint_bytes=10_000), range(1, 29)

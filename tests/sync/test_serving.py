@@ -100,6 +100,7 @@ def test_snapshot_is_retained_while_it_is_requested():
     assert simulation.run_until(lambda: 4 not in server.disk.list_snapshots())
 
 
+@pytest.mark.slow
 def test_outbound_only_nodes_serve_a_joiner():
     simulation, servers = Simulation(create_small_config(node_count=12, outbound_only_fraction=0.25)), set()
     simulation.run_to_epoch(40)
@@ -115,6 +116,7 @@ def test_outbound_only_nodes_serve_a_joiner():
     assert any(host.link.is_outbound_only for host in servers)
 
 
+@pytest.mark.slow
 def test_nodes_that_lose_their_disks_together_finish_in_turn_and_stay_live():
     fault = Fault(150, "crash", (0, 1, 2, 3), 60, "empty")
     simulation = Simulation(SimulationConfig(node_count=14, checkpoint_bytes=1_000_000, faults=(fault,)))

@@ -54,6 +54,7 @@ def test_only_public_node_serves_more_than_the_chain_grows_with_the_payload_of_g
     assert simulation.monitor.latest_state.epoch <= 100
 
 
+@pytest.mark.slow
 def test_members_behind_symmetric_nats_vote_in_most_epochs_with_one_public_node():
     def record_datagram(host, message_type, message, byte_count):
         if isinstance(message, Contribution) and message.topic.kind in (Kind.PREPARE, Kind.COMMIT):

@@ -62,6 +62,7 @@ def small_cap_simulation():
     return join_under_small_cap(seed=0)
 
 
+@pytest.mark.slow
 def test_newcomer_gets_its_weights_and_history_under_a_cap_without_room_for_a_chunk(small_cap_simulation):
     simulation, records = small_cap_simulation, small_cap_simulation.monitor.records
     assert list_event_epochs(simulation, newcomer := simulation.hosts[-1], "skipped")
@@ -74,6 +75,7 @@ def test_serving_a_newcomer_keeps_a_small_cap(small_cap_simulation):
     assert not small_cap_simulation.monitor.records.violations
 
 
+@pytest.mark.slow
 def test_serving_a_newcomer_keeps_a_small_cap_on_another_seed(request):
     violations = join_under_small_cap(seed=21).monitor.records.violations
     assert {violation.invariant for violation in violations} <= {"traffic"}
@@ -82,6 +84,7 @@ def test_serving_a_newcomer_keeps_a_small_cap_on_another_seed(request):
     assert not violations
 
 
+@pytest.mark.slow
 def test_newcomer_behind_a_symmetric_nat_outruns_the_chain_under_a_small_cap():
     run = RunConfig(model=SMALL_CAP_MODEL, mesh=MeshConfig(uplink_bits_per_second=200_000))
     settings = {"checkpoint_bytes": 1_250_000, "training_seconds": 0.15, "outbound_only_fraction": 0.75}

@@ -17,6 +17,7 @@ def is_caught_up(host):
     return host.process.core.get_status().is_caught_up
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("action", "nodes"), [("partition", (0,)), ("partition", (0, 1, 2)), ("full_disk", (0,))])
 def test_frozen_tip_is_not_reported_as_current(action, nodes):
     simulation = Simulation(create_small_config(node_count=10))
@@ -31,6 +32,7 @@ def test_frozen_tip_is_not_reported_as_current(action, nodes):
     assert simulation.run_until(lambda: is_caught_up(host))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("node_count", "stopped_count"), [(1, 0), (3, 2), (7, 0), (7, 3)])
 def test_tip_stays_current_while_the_other_nodes_cannot_form_a_quorum(node_count, stopped_count):
     simulation = Simulation(create_small_config(node_count=node_count))

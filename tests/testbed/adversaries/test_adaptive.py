@@ -31,6 +31,7 @@ def run_attack(behavior, **settings):
     return simulation
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_broken", [False, True])
 def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_broken):
     def select_present_candidates(state):
@@ -63,6 +64,7 @@ def test_sibling_blocks_harm_only_tasks_that_are_not_bound_to_their_base(monkeyp
     assert bool(list_invariants(simulation) & {"honest_ban", "invalid_merge", "invalid_credit"}) == is_broken
 
 
+@pytest.mark.slow
 def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch, request):
     def measure_busy_seconds(behavior, seed=0):
         simulation = run_attack(behavior, node_count=20, epoch_count=12, seed=seed)
@@ -83,6 +85,7 @@ def test_ignoring_senders_of_invalid_signatures_bounds_their_cost(monkeypatch, r
         assert measure_busy_seconds("invalid_signatures", seed) < 1.05 * measure_busy_seconds("stall_audits", seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_broken", [False, True])
 def test_traffic_is_amplified_only_without_address_validation(monkeypatch, is_broken):
     record_arrival = PathManager.record_arrival

@@ -38,6 +38,7 @@ def test_behavior_changes_messages_but_breaks_no_invariant(name, honest_messages
     assert messages != honest_messages
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["forge_merge", "forge", "withhold", "equivocate"])
 def test_behavior_breaks_no_invariant_in_a_gossip_round(name):
     violations, messages = run_attack(AdversaryConfig((name,)), max_direct_group_count=0)

@@ -1,6 +1,7 @@
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from loom_mesh.chain.records import LedgerEntry
 from loom_mesh.testbed.cluster.observer import Observer
@@ -9,6 +10,7 @@ from tests.allocations import trace_allocations
 EPOCH_COUNT = 60
 
 
+@pytest.mark.slow
 def test_launcher_retains_few_objects_per_epoch_for_restarted_nodes_to_inherit(create_stored_chain):
     archive = create_stored_chain().append_epochs(EPOCH_COUNT).archive
     encodings = [msgspec.msgpack.encode(archive.read_entry(epoch)) for epoch in range(1, EPOCH_COUNT + 1)]

@@ -103,6 +103,7 @@ def append_interrupted_resync(history, stored_epoch, counters):
     return History([*history.observations, *resync])
 
 
+@pytest.mark.slow
 def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     report = build_report(history)
     assert list_failures(report) == []
@@ -268,6 +269,7 @@ def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, mo
     assert "epoch 2 was finalized while 2 of 4 nodes were connected" in violations["P6"]
 
 
+@pytest.mark.slow
 def test_node_that_trains_before_it_catches_up_breaks_p4(scenario_path, tmp_path, monkeypatch):
     class UnsyncedCore(NodeCore):
         def start(self):
@@ -292,6 +294,7 @@ def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path,
     assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=2, faults=())) == ["P3"]
 
 
+@pytest.mark.slow
 def test_nodes_that_start_during_a_mirror_outage_wait_for_its_end(scenario_path, tmp_path):
     assert (
         main(
@@ -304,6 +307,7 @@ def test_nodes_that_start_during_a_mirror_outage_wait_for_its_end(scenario_path,
     assert list_failures(build_report(history)) == []
 
 
+@pytest.mark.slow
 def test_nodes_that_bypass_their_meter_break_p5(scenario_path, tmp_path, monkeypatch):
     send_datagram, padding_counts = EncapsulatingSocket.send_datagram, iter([20] * 10)
 
@@ -340,6 +344,7 @@ def is_running(process):
     return False
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux ends the children of a killed process")
 def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, tmp_path):
     arguments = [

@@ -36,6 +36,7 @@ def create_mixed_pause_config():
     return replace(config, faults=(replace(config.faults[0], duration_seconds=42),))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("config", "epoch", "reason"),
     [
@@ -63,6 +64,7 @@ def long_task_simulation():
     return simulation
 
 
+@pytest.mark.slow
 def test_long_tasks_behind_nat_do_not_stall_the_mesh(long_task_simulation):
     assert {violation.invariant for violation in long_task_simulation.monitor.records.violations} <= {"traffic"}
 

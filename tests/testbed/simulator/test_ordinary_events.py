@@ -6,6 +6,7 @@ from loom_mesh.testbed.simulator.ordinary_events import OrdinaryEventSimulation
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(30, 37))
 def test_mesh_recovers_from_ordinary_events(seed):
     assert run_seed(ORDINARY_FAMILY, seed).violations == []

@@ -96,6 +96,7 @@ def list_regression_failures(capsys, name):
     return {invariant for invariant, *_ in report["violations"]} | (set() if report["has_progress"] else {"progress"})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", sorted(path.stem for path in REGRESSION_DIRECTORY.glob("*.toml")))
 def test_regression_scenario_keeps_the_promises_and_progress(name, capsys, request):
     failures = list_regression_failures(capsys, name)
@@ -115,6 +116,7 @@ def uneven_link_report():
     return report
 
 
+@pytest.mark.slow
 def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_report, request):
     assert uneven_link_report["max_window_bytes"] < MAX_CAP_RATIO * uneven_link_report["traffic_cap_bytes"]
     request.applymarker(LAGGING_NODE_EXCEEDS_CAP)
