@@ -41,7 +41,9 @@ A node without the weights instead takes the root from a peer, with the successo
 covers the root.
 
 That leaves a cycle. If over a third of the founders crash between their last vote and its block, they lack the weights, and the successor
-cannot certify a block without them. Those nodes are one block behind, so the third record is the last delta.
+cannot certify a block without them. The third kind of record is therefore a block with its delta.
+
+**Wrong guess:** that such nodes are one block behind. [They can be further behind](bugs/upgrade-without-founder-quorum.md), so the last 32 blocks are served.
 
 The records bypass the pacer, and anyone who knows the run id can request them. They are limited to spare bytes and an eighth of the cap. A state
 of 1.2 MB then takes about 45 minutes at a cap of 69 kB per 18 s (calculated); a node needs it once per upgrade. Replies without data are not counted.
@@ -50,6 +52,7 @@ of 1.2 MB then takes about 45 minutes at a cap of 69 kB per 18 s (calculated); a
 
 A founder gets the initial log only if its old log is intact and it has the last weights. A node that skips to the end has not seen the
 certificates that would reveal a restored disk image, and it needs the successor's first block anyway, so its vote cannot be needed for that block.
+A node that fetches the missed blocks inspects every certificate, as in an ordinary catch-up.
 
 ## Results
 

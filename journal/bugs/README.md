@@ -213,6 +213,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 - [A node kept submitting a change after its file was deleted](deleted-steering-file.md)
 - [A departed node delays the upgrade of a registry of four](departed-node-delays-upgrade.md)
+- [The successor of an upgrade never got a quorum](upgrade-without-founder-quorum.md)
+- [A finished run announced an upgrade](finished-run-announces-upgrade.md)
 - [`loom steer remove` could not name an expired account](expired-account-not-removable.md)
 - [Ctrl-C did not stop a steering change, and did not say so](interrupted-submission.md)
 - [A mistyped key was removed](mistyped-removal.md)

@@ -17,7 +17,7 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.steering import build_steering_message
-from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change
+from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change, explain_futile_schedule
 from loom_mesh.learning.hyperparameters import compute_rate_share
 
 
@@ -105,6 +105,36 @@ def test_upgrade_waits_for_a_ready_public_node(create_chain):
     assert not chain.append_block().upgrade
     chain.append_block(chain.create_presence(7, protocol_version=4))
     assert chain.append_block().upgrade
+
+
+def test_upgrade_waits_until_a_quorum_of_its_founders_has_no_misses(create_chain):
+    chain = create_chain(7)
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=4) for node_id in range(6)))
+    chain.append_block()
+    chain.append_block(chain.create_attendance(absent=[4, 5]))
+    assert not chain.append_block(create_steering(chain, Upgrade(4, "9.1"))).upgrade
+    assert not chain.append_block(chain.create_attendance(absent=[5])).upgrade
+    assert chain.append_block().upgrade
+
+
+def test_upgrade_waits_for_a_ready_public_node_without_misses(create_chain):
+    chain = create_chain(8)
+    chain.append_block(
+        chain.create_presence(7, protocol_version=4),
+        *(chain.create_presence(index, protocol_version=4, reachability=PUNCHABLE) for index in range(7)),
+    )
+    chain.append_block()
+    chain.append_block(chain.create_attendance(absent=[7]))
+    assert not chain.append_block(create_steering(chain, Upgrade(4, "9.1"))).upgrade
+    chain.append_block(chain.create_attendance(absent=[]))
+    assert chain.append_block().upgrade
+
+
+def test_upgrade_that_is_pending_in_a_finished_run_is_futile(create_chain):
+    chain = create_chain(4)
+    state = chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
+    assert explain_futile_schedule(state) == {}
+    assert explain_futile_schedule(replace(state, is_finished=True)) == {1: "the run finished at epoch 1"}
 
 
 def test_stopped_node_that_the_smallest_registry_cannot_evict_does_not_delay_an_upgrade(create_chain):

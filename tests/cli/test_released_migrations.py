@@ -155,12 +155,12 @@ def test_member_that_missed_a_migration_of_the_release_follows(read_output):
 
 
 @pytest.mark.parametrize("run_name", ["protocol_1"], indirect=True)
-@pytest.mark.parametrize(("final_epoch", "last_task_epoch"), [(0, 104), (101, 101), (1, 101), (90, 90)])
+@pytest.mark.parametrize(("final_epoch", "last_task_epoch"), [(0, 104), (101, 101), (1, 101), (90, 90), (0, 85)])
 def test_blocks_after_the_last_task_are_no_trained_epochs(final_epoch, last_task_epoch):
-    """A `final_epoch` of 1 stops a run at once."""
+    """A `final_epoch` of 1 stops a run at once. With 0, the run is paused."""
 
     def end_training(assignment):
-        controls = replace(assignment.controls, final_epoch=final_epoch)
+        controls = replace(assignment.controls, final_epoch=final_epoch, is_paused=not final_epoch)
         return replace(assignment, controls=controls) if assignment.epoch > last_task_epoch else assignment
 
     def read_state(epoch):

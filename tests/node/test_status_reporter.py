@@ -42,6 +42,17 @@ def test_stall_reason_tells_an_isolated_node_from_a_missing_quorum():
     assert all("5 nodes must be" in reason for reason in reasons[1:]), reasons
 
 
+def test_successor_without_a_quorum_of_founders_asks_for_action(monkeypatch):
+    simulation, learner, _ = create_successor(monkeypatch)
+    for host in simulation.hosts[:2]:
+        store_initial_weights(simulation, learner, host)
+    for host in simulation.hosts[2:]:
+        simulation.stop_process(host)
+    simulation.advance_time(120)
+    reason = simulation.hosts[0].process.core.get_status().stall_reason
+    assert "needs its founders" in reason and "No action is needed" not in reason
+
+
 def test_wrong_result_is_the_reason_for_missing_credit():
     simulation = create_simulation()
     simulation.replace_adversary(simulation.hosts[0], AdversaryConfig(("copy_update",)))

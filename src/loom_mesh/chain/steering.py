@@ -64,9 +64,15 @@ def list_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> list[
     return list(filter(is_ready, state.registry))
 
 
-def has_public_founder(state: ChainState, upgrade: Upgrade) -> bool:
-    """The ready nodes found the successor, which finalizes nothing without a public one."""
-    return any(is_public(state.accounts[node_id].profile.reachability) for node_id in list_ready_nodes(state, upgrade))
+def explain_missing_founders(state: ChainState, upgrade: Upgrade) -> str | None:
+    """The ready nodes found the successor. Return why those without misses could not finalize its first block."""
+    founders = list_ready_nodes(state, upgrade)
+    present = [node_id for node_id in founders if node_id not in state.missed_heartbeats]
+    if not any(is_public(state.accounts[node_id].profile.reachability) for node_id in present):
+        return "a public node is ready and online"
+    if len(present) < (quorum := compute_quorum(len(founders))):
+        return f"{quorum} of the {len(founders)} ready nodes are online; {len(present)} are"
+    return None
 
 
 def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tuple[int, int]:
@@ -88,7 +94,7 @@ def is_due(state: ChainState, steering: Steering) -> bool:
     change = steering.change
     if isinstance(change, Upgrade | AdoptWeights) and operator.lt(*count_ready_nodes(state, change)):
         return False
-    if isinstance(change, Upgrade) and not has_public_founder(state, change):
+    if isinstance(change, Upgrade) and explain_missing_founders(state, change):
         return False
     is_training = isinstance(change, ChangeTraining | AdoptWeights)
     return steering.epoch <= (state.assignments[-1].epoch if is_training else state.epoch) + 1

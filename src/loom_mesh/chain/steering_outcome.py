@@ -35,6 +35,8 @@ def explain_futile_change(state: ChainState, steering: Steering) -> str | None:
 
 def explain_futile_schedule(state: ChainState) -> dict[int, str]:
     """Return by number why scheduled changes will have no effect, unless a further change extends the run."""
+    if state.is_finished and not state.upgrade:
+        return {item.number: f"the run finished at epoch {state.epoch}" for item in state.pending_steering}
     latest, controls, reasons = state.assignments[-1], state.controls, {}
     rotation: Steering | None = None
     epoch, task_count = latest.epoch + 1, latest.training_epoch - (not latest.has_task)

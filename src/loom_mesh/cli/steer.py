@@ -31,8 +31,8 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import (
     build_steering_message,
     count_ready_nodes,
+    explain_missing_founders,
     explain_refusal,
-    has_public_founder,
     is_due,
     list_ready_nodes,
 )
@@ -242,7 +242,7 @@ def _print_state(state: ChainState, first_fields: Sequence[tuple[str, str]] = ()
         fields.append(describe_steering(steering))
         if reason := explain_futile_schedule(state).get(steering.number):
             fields.append(("Problem", reason))
-        if isinstance(steering.change, Upgrade | AdoptWeights):
+        if isinstance(steering.change, Upgrade | AdoptWeights) and not state.is_finished:
             fields += _describe_readiness(state, steering.change)
     print_fields(fields + _describe_staged_protocols(state))
 
@@ -251,8 +251,8 @@ def _describe_readiness(state: ChainState, change: Upgrade | AdoptWeights) -> li
     fields = [("Ready nodes", "{} of {} needed".format(*count_ready_nodes(state, change)))]
     if unready_ids := set(state.registry).difference(list_ready_nodes(state, change)):
         fields.append(("Not ready", _join_names(state, unready_ids)))
-    if isinstance(change, Upgrade) and not has_public_founder(state, change):
-        fields.append(("Problem", "the upgrade also waits until a public node is ready"))
+    if isinstance(change, Upgrade) and (condition := explain_missing_founders(state, change)):
+        fields.append(("Problem", f"the upgrade also waits until {condition}"))
     return fields
 
 

@@ -48,12 +48,12 @@ def _convert_record(frozen: Any, live_type: type[Value]) -> Value:
 
 
 def count_trained_epochs(state: ChainState, read_state: Callable[[int], ChainState]) -> int:
-    """Leave out the blocks after the last task, which settle credit, and which protocol 1 counts as trained."""
+    """Leave out the blocks after the last task, which pause or settle credit. Protocol 1 counts them as trained."""
     epoch_count = state.trained_epoch_count
     with contextlib.suppress(ChainError):  # A node that has skipped the ledger lacks older states.
         for epoch in () if state.has_protocol_2 else range(state.epoch, 0, -1):
             state = state if state.find_assignment(epoch) else read_state(epoch)
-            if not ((assignment := state.find_assignment(epoch)) and 0 < assignment.controls.final_epoch < epoch):
+            if (assignment := state.find_assignment(epoch)) is None or assignment.has_task:
                 break
             epoch_count -= 1
     return epoch_count

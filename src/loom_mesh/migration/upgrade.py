@@ -7,12 +7,21 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
-from loom_mesh.chain.records import Certificate, Digest, Kind, LedgerEntry, Record, Upgrade, hash_public_key
+from loom_mesh.chain.records import (
+    Certificate,
+    Digest,
+    Kind,
+    LedgerEntry,
+    Record,
+    Upgrade,
+    hash_public_key,
+    list_part_digests,
+)
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import list_ready_nodes
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.errors import ChainError
 from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.migration.successor import create_registry_member, derive_successor
@@ -23,6 +32,11 @@ Value = TypeVar("Value")
 class RunEnd(Record, frozen=True):
     entry: LedgerEntry
     encoded_parent_state: bytes
+
+
+class BlockRecord(Record, frozen=True):
+    entry: LedgerEntry
+    parts: tuple[bytes, ...]  # Of the delta.
 
 
 class SuccessorStart(Record, frozen=True):
@@ -64,6 +78,15 @@ def verify_run_end(rules: ChainRules, data: bytes, trusted: ChainState | None = 
     if (state := rules.apply_entry(parent, entry)).upgrade is None:
         raise ChainError(state.epoch, "the block activates no upgrade")
     return LastBlock(parent, entry, state, state.upgrade)
+
+
+def verify_block_record(rules: ChainRules, parent: ChainState, data: bytes) -> BlockRecord:
+    """Raise ValueError unless `data` holds the certified block after `parent`, and its delta."""
+    record = decode_record(data, BlockRecord)
+    rules.verify_entry(parent, record.entry)
+    if list(map(hash_bytes, record.parts)) != list_part_digests(record.entry.manifest):
+        raise ChainError(parent.epoch + 1, "the parts differ from the manifest of the block")
+    return record
 
 
 def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:

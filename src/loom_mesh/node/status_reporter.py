@@ -210,6 +210,11 @@ class StatusReporter:
         if self._lacks_public_node(SILENT_STALL_SHARE * idle_seconds):
             return PUBLIC_NODE_ADVICE
         advice = "No action is needed; keep the node running"
+        if local.rules.genesis.predecessor and not self._ledger.state.epoch:
+            advice = (
+                "Keep the node running. This run continues an earlier one, and needs its founders: if the delay lasts, "
+                "the operator must have them started, or choose others with `loom migrate --members`"
+            )
         if local.node_id in local.state.registry and not self._votes.has_log():
             advice = "Keep the node running; if a third of the nodes lack vote logs, only `loom migrate` continues"
         return f"{self._explain_mesh_delay(phase, consensus)}. {advice}"

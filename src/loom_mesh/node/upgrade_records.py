@@ -23,16 +23,22 @@ MAX_END_BYTES = 2**26
 PEERS_PER_ROUND = 3
 MAX_RETRY_SECONDS = 120.0  # Between two rounds.
 FIRST_FETCH_TIMEOUT_SECONDS = 30.0
+BLOCK_RECORD_COUNT = 32  # A node that is further behind has misses, so the successor does not need its vote.
 
 Value = TypeVar("Value")
 
 
 class RecordKind(StrEnum):
-    """The first letters differ, and identify a kind in a request."""
-
     END = "end"  # A `RunEnd`.
-    DELTA = "delta"  # The parts of the last block's delta, until the successor has a block.
     START = "start"  # A `SuccessorStart`.
+
+
+# Each is a `BlockRecord`, the last block first. They exist until the successor has a block.
+BLOCK_KINDS = tuple(f"block-{age}" for age in range(BLOCK_RECORD_COUNT))
+_REQUEST_SUFFIXES: dict[str, bytes] = {
+    **{kind: kind[0].encode() for kind in RecordKind},
+    **{kind: bytes([age]) for age, kind in enumerate(BLOCK_KINDS)},
+}
 
 
 class UpgradeRecords:
@@ -42,24 +48,24 @@ class UpgradeRecords:
         self._directory, self._run_prefix = directory, run_id[: NAME_BYTES - 1]
         self._timeout_seconds = FIRST_FETCH_TIMEOUT_SECONDS
 
-    def get_path(self, kind: RecordKind) -> Path:
+    def get_path(self, kind: str) -> Path:
         return self._directory.upgrades_path / f"{self._run_prefix.hex()}.{kind}"
 
-    def read_record(self, kind: RecordKind, decode: Callable[[bytes], Value]) -> Value | None:
+    def read_record(self, kind: str, decode: Callable[[bytes], Value]) -> Value | None:
         """Return None if the file is missing, or `decode` raises ValueError."""
         with contextlib.suppress(FileNotFoundError, ValueError):
             return decode(self.get_path(kind).read_bytes())
         return None
 
-    def write_record(self, kind: RecordKind, data: bytes) -> None:
+    def write_record(self, kind: str, data: bytes) -> None:
         create_directory(self._directory.upgrades_path)
         write_atomic_file(self.get_path(kind), data)
 
     async def download_record(
-        self, kind: RecordKind, addresses: Sequence[Address], genesis: Genesis, decode: Callable[[bytes], Value]
+        self, kind: str, addresses: Sequence[Address], genesis: Genesis, decode: Callable[[bytes], Value]
     ) -> Value | None:
         """Ask a few random peers, and store the first record for which `decode` raises no ValueError."""
-        name, max_bytes = self._run_prefix + kind[0].encode(), MAX_END_BYTES + genesis.plan.max_delta_bytes
+        name, max_bytes = self._run_prefix + _REQUEST_SUFFIXES[kind], MAX_END_BYTES + genesis.plan.max_delta_bytes
         for address in random.sample(addresses, min(PEERS_PER_ROUND, len(addresses))):
             try:
                 data = await asyncio.wait_for(fetch_record(address, name, max_bytes), self._timeout_seconds)
@@ -99,7 +105,7 @@ class UpgradeRecordServer:
 
     def _read_chunk(self, name: bytes, offset: int) -> tuple[int, bytes] | None:
         records = UpgradeRecords(self._directory, name)
-        for kind in (kind for kind in RecordKind if name.endswith(kind[0].encode())):
+        for kind in (kind for kind, suffix in _REQUEST_SUFFIXES.items() if name.endswith(suffix)):
             with contextlib.suppress(OSError), records.get_path(kind).open("rb") as file:
                 file.seek(offset)
                 data = file.read(CHUNK_BYTES)

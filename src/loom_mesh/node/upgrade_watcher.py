@@ -12,13 +12,14 @@ import msgspec
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.api.status import STALL_EPOCH_COUNT
 from loom_mesh.chain.records import Upgrade, list_part_digests
-from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.chain.state import ChainState
 from loom_mesh.migration.upgrade import (
+    BlockRecord,
     LastBlock,
     OutdatedLedgerError,
     SuccessorStart,
-    decode_record,
     encode_run_end,
+    verify_block_record,
     verify_run_end,
 )
 from loom_mesh.network.endpoint import Endpoint
@@ -26,7 +27,7 @@ from loom_mesh.network.interface import Address
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.releases import ActiveRelease, Release, probe_release, read_staged_release, write_release_file
-from loom_mesh.node.upgrade_records import MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
+from loom_mesh.node.upgrade_records import BLOCK_KINDS, MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +72,8 @@ class UpgradeWatcher:
             staged, notice = None, str(error)
         self._staged = staged = staged if staged and staged.protocol_version > PROTOCOL_VERSION else None
         self._core.membership.update_profile(protocol_version=staged.protocol_version if staged else 0)
-        pending = (item.change for item in state.pending_steering if isinstance(item.change, Upgrade))
+        scheduled = () if state.is_finished else state.pending_steering
+        pending = (item.change for item in scheduled if isinstance(item.change, Upgrade))
         upgrade = self._last.upgrade if self._last else state.upgrade or next(pending, None)
         if self._is_ledger_outdated and not self._last and self._count_idle_seconds() > self._get_stall_seconds():
             notice = notice or _OUTDATED_NOTICE
@@ -102,7 +104,7 @@ class UpgradeWatcher:
             is_idle = self._count_idle_seconds() > self._get_stall_seconds()
             self._last = last = self._last or await self._find_last_block(is_idle)
             if last:
-                await asyncio.to_thread(self._store_delta, last)
+                await asyncio.to_thread(self._store_blocks, last)
             if (
                 last
                 and is_idle
@@ -151,32 +153,38 @@ class UpgradeWatcher:
         addresses = self._list_peer_addresses()
         return await self._records.download_record(RecordKind.END, addresses, self._rules.genesis, verify_download)
 
-    def _store_delta(self, last: LastBlock) -> None:
+    def _store_blocks(self, last: LastBlock) -> None:
         archive = self._core.archive
-        if not (self._records.get_path(RecordKind.DELTA).exists() or archive.list_missing_parts(last.entry)):
-            parts = list(map(archive.store.read_blob, list_part_digests(last.entry.manifest)))
-            self._records.write_record(RecordKind.DELTA, msgspec.msgpack.encode(parts))
+        for epoch, kind in zip(range(last.state.epoch, 0, -1), BLOCK_KINDS, strict=False):
+            entry = None if self._records.get_path(kind).exists() else archive.find_entry(epoch)
+            if entry and not archive.list_missing_parts(entry):
+                parts = tuple(archive.read_blob(epoch, digest) for digest in list_part_digests(entry.manifest))
+                self._records.write_record(kind, msgspec.msgpack.encode(BlockRecord(entry, parts)))
 
     async def _try_complete_store(self, last: LastBlock) -> bool:
-        """Until the successor has a block, it may need the vote of a node that lacks only the last delta."""
+        """Until the successor has a block, it may need the vote of a node that lacks the last blocks or deltas."""
         core, genesis, addresses = self._core, self._rules.genesis, self._list_peer_addresses()
-
-        def verify_parts(data: bytes) -> list[bytes]:
-            parts = decode_record(data, list[bytes])
-            if list(map(hash_bytes, parts)) != list_part_digests(last.entry.manifest):
-                raise ValueError("the parts differ from the manifest of the last block")
-            return parts
-
-        if core.tip.state.epoch == last.parent.epoch:
-            parts = self._records.read_record(RecordKind.DELTA, verify_parts)
-            if parts is None:
-                parts = await self._records.download_record(RecordKind.DELTA, addresses, genesis, verify_parts)
-            if parts is not None:
-                values, blobs = core.archive.encode_entry(last.parent, last.entry, last.state)
-                core.services.writer.write_values(values, [*blobs, *parts])
-            elif not await self._records.download_record(RecordKind.START, addresses, genesis, bytes):
-                return False  # Only the next release can verify that record.
-        core.services.votes.inspect_entry(last.parent, last.entry)  # Its certificate can reveal a rolled-back log.
+        state, records = core.tip.state, self._records
+        missing_count = last.state.epoch - state.epoch
+        blocks: list[tuple[ChainState, BlockRecord, ChainState]] = []
+        for kind in reversed(BLOCK_KINDS[:missing_count] if 0 < missing_count <= len(BLOCK_KINDS) else ()):
+            verify_block = functools.partial(verify_block_record, self._rules, state)
+            record = await asyncio.to_thread(records.read_record, kind, verify_block)
+            if (record := record or await records.download_record(kind, addresses, genesis, verify_block)) is None:
+                # Only the next release can verify that record.
+                if not await records.download_record(RecordKind.START, addresses, genesis, bytes):
+                    return False
+                blocks.clear()
+                break
+            parent, state = state, self._rules.apply_entry(state, record.entry)
+            blocks.append((parent, record, state))
+        # Each certificate can reveal a rolled-back log, which must be discarded before the store has the last weights.
+        for parent, record, _ in blocks:
+            core.services.votes.inspect_entry(parent, record.entry)
+        core.services.votes.inspect_entry(last.parent, last.entry)
+        for parent, record, state in blocks:
+            values, blobs = core.archive.encode_entry(parent, record.entry, state)
+            core.services.writer.write_values(values, [*blobs, *record.parts])
         await self._wait_for_writes()
         return True
 
@@ -201,5 +209,6 @@ class UpgradeWatcher:
             start = SuccessorStart(predecessor.weights_root, entry.certificate)
             records.write_record(RecordKind.START, msgspec.msgpack.encode(start))
             self._has_stored_start = True
-            with contextlib.suppress(OSError):  # Windows refuses while the server reads it.
-                records.get_path(RecordKind.DELTA).unlink()
+            for kind in BLOCK_KINDS:
+                with contextlib.suppress(OSError):  # Windows refuses while the server reads it.
+                    records.get_path(kind).unlink()
