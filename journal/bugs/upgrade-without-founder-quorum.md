@@ -19,6 +19,9 @@ A stalled successor without a block now says that it needs its founders, and nam
 | Peers serve the weights | The node would not see the certificates that reveal a restored disk image |
 
 **Limit.** Unready nodes are no founders, so the successor tolerates fewer crashes than the old run: one of six instead of two of seven. If more founders
-crash before the chain counts their first miss, it waits for their return.
+crash before the chain counts their first miss, it waits for their return (strict xfail in `tests/cli/test_upgraded_genesis.py`).
+
+**Result** (real, one run of seven processes). Two founders were killed four and five blocks before the end, and the parent of the last block had no misses yet:
+its heartbeats were three epochs old. After a restart of all nodes, both became founders, and all seven were registered in the successor within 35 s.
 
 **Tests.** `tests/node/test_upgrade_watcher.py`, the tests of misses in `tests/chain/test_steering.py`, and `test_successor_without_a_quorum_of_founders_asks_for_action`.

@@ -21,6 +21,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.migration import upgrade
 from loom_mesh.crypto.hashing import hash_values
@@ -86,6 +87,13 @@ def test_founders_are_the_nodes_that_the_last_block_counted(ended_chain):
     assert successor.founder_addresses == ended_chain.genesis.founder_addresses
     assert (successor.predecessor.adoption, successor.inherited_state.is_finished) == (None, False)
     assert derive_genesis(ended_chain).run_id == successor.run_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unready nodes are no founders, and misses lag crashes")
+def test_successor_starts_despite_as_many_recent_crashes_as_the_ended_run_tolerates(ended_chain):
+    crash_count = len(NAMES) - compute_quorum(len(NAMES))
+    founder_count = len(derive_genesis(ended_chain).members)
+    assert founder_count - crash_count >= compute_quorum(founder_count)
 
 
 def test_run_end_needs_an_upgrade_and_the_signatures_of_the_trusted_registry(ended_chain):
