@@ -49,6 +49,7 @@ def replace_state(chain, **fields):
     chain.tips[-1] = chain.tip._replace(state=replace(chain.tip.state, **fields))
 
 
+@pytest.mark.slow
 def test_dashboard_follows_the_chain_and_shows_names_as_text(create_stored_chain, start_api, browser):
     chain = create_stored_chain(names=(MARKUP_NAME, "bob", "cyd", "dee")).append_epochs(3)
     browser.get(start_api(chain))

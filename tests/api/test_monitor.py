@@ -139,6 +139,7 @@ def test_delay_after_an_evaluation_omits_the_time_of_a_suspension(monkeypatch, c
     sleep.assert_awaited_once_with(expected_delay)
 
 
+@pytest.mark.slow
 def test_time_share_does_not_delay_the_divergence_alarm(create_stored_chain, monkeypatch):
     chain, losses, evaluations = create_stored_chain(), [2.0], []
     monkeypatch.setattr("loom_mesh.api.monitor.MAX_EVALUATION_TIME_SHARE", 1e-12)
@@ -265,6 +266,7 @@ def test_polling_keeps_the_tip_from_which_the_curve_continues(stored_chain):
     assert asyncio.run(poll_twice())
 
 
+@pytest.mark.slow
 def test_curve_gains_the_epochs_that_a_restored_node_has_fetched(stored_chain):
     async def poll_first_epoch(monitor, load_tip):
         history = SimpleNamespace(load_tip=load_tip)

@@ -34,6 +34,7 @@ def test_reports_of_another_run_are_refused(create_stored_chain, start_api, meth
         method(client)
 
 
+@pytest.mark.slow
 def test_model_has_the_weights_of_its_epoch_and_generates(stored_chain, start_api):
     torch, _ = pytest.importorskip("torch"), pytest.importorskip("transformers")
     client = MeshClient(start_api(stored_chain), stored_chain.run_id)

@@ -218,6 +218,7 @@ def test_slow_replay_times_out_and_repeated_requests_continue_it(stored_chain, s
     assert replayed_tasks == [(epoch, group) for epoch in (1, 2, 3) for group in (0, 1)]
 
 
+@pytest.mark.slow
 def test_replay_stops_after_its_burst_until_the_budget_refills(stored_chain, start_api, monkeypatch):
     clock, step_times = SimpleNamespace(seconds=0.0), []
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api.history import NodeReader, create_node_history
@@ -36,6 +37,7 @@ async def load_served_tip(chain, epoch):
         return await history.load_tip(epoch)
 
 
+@pytest.mark.slow
 def test_deltas_are_applied_at_most_twice(create_stored_chain, monkeypatch):
     chain = create_stored_chain(snapshot_interval_epochs=1000)
     for _ in range(3):

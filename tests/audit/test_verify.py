@@ -71,6 +71,7 @@ def test_tasks_that_a_reset_discarded_are_not_replayed(create_stored_chain, monk
     assert (result.failures, result.update_count, task_epochs) == ([], 4, {1, chain.tip.state.epoch})
 
 
+@pytest.mark.slow
 def test_verification_stops_its_workers_or_lists_every_failure(create_stored_chain):
     chain = create_stored_chain()
     for forged_group in (0, None, 1, None):

@@ -43,6 +43,7 @@ def test_admit_writes_no_ticket_for_a_banned_key(run_loom, chain):
     assert [path.name for path in Path().glob("*.ticket.json")] == ["2.ticket.json"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("index", [2, 3])
 def test_doctor_reports_a_ban_that_the_store_records(run_loom, chain, index):
     create_key_file(Path("ada/node.key"), hash_values("stored chain", index))

@@ -28,6 +28,7 @@ def flip_stored_bit(chain, table, content):
         database.execute(f"UPDATE {table} SET value = ? WHERE rowid = ?", (damaged, row_id))
 
 
+@pytest.mark.slow
 def test_intact_chain_verifies_replays_and_exports(run_loom, stored_chain, source):
     result = run_loom("verify --device numpy --workers 1", source, "--run-id", stored_chain.run_id)
     assert (result.exit_status, "12 updates" in result.stdout) == (0, True)

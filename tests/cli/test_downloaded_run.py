@@ -85,6 +85,7 @@ def test_partly_downloaded_run_is_neither_invalid_nor_shorter(run_loom, migrated
     assert run_loom(f"verify {options} --workers 1 --last-epoch 2").exit_status == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_damaged_store", [False, True])
 def test_restored_directory_opens_the_downloaded_run_beside_its_genesis(run_loom, migrated, has_damaged_store):
     predecessor = read_genesis(migrated).predecessor

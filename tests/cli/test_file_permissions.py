@@ -30,6 +30,7 @@ def open_store(directory):
     return run_unprivileged("-c", code, directory.store_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["events.jsonl", "store/files", "store/index.sqlite3"])
 def test_read_only_file_is_named(run_loom, create_stored_chain, name):
     directory = create_stored_chain().directory

@@ -154,6 +154,7 @@ def test_migration_performs_an_upcoming_adoption(stored_chain, run_loom):
     np.testing.assert_equal(read_first_weights(chain.directory), expected_weights)
 
 
+@pytest.mark.slow
 def test_pruned_deltas_prevent_neither_a_migration_nor_an_export_of_the_old_run(stored_chain, run_loom):
     chain = stored_chain
     command = f"export --device numpy --run-id {chain.run_id} --epoch 3 --output-directory"

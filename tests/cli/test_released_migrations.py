@@ -88,6 +88,7 @@ def test_successor_has_the_registry_weights_credit_and_bans_of_the_release(read_
     read_output("verify node0 --device numpy --model export")
 
 
+@pytest.mark.slow
 @ALL_RUNS
 def test_successor_has_the_optimizer_state_and_the_keys(read_output):
     with open_stored_run(get_directory("node0")) as reader:

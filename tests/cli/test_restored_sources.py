@@ -110,6 +110,7 @@ def create_catching_up_directory(chain, weights_epoch):
     return copy_directory(chain)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("weights_epoch", [4, 5])
 def test_survivor_whose_ledger_is_ahead_migrates_with_its_latest_weights(run_loom, create_stored_chain, weights_epoch):
     chain = create_stored_chain(era_epochs=64, snapshot_interval_epochs=4)

@@ -58,6 +58,7 @@ def copy_weights(follower):
     shutil.copytree(DataDirectory(Path("creator")).store_path, follower.store_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("first_name", "second_name"), [("follower", "creator"), ("creator", "follower")])
 def test_second_migration_keeps_the_weights_credit_and_settings(run_loom, follower, first_name, second_name):
     copy_weights(follower)
@@ -73,6 +74,7 @@ def test_second_migration_keeps_the_weights_credit_and_settings(run_loom, follow
     assert read_genesis(DataDirectory(Path(second_name))) == actual
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_weights", [True, False])
 def test_rehearsal_on_a_copy_of_an_unstarted_successor_has_another_run_id(run_loom, follower, has_weights):
     copy = DataDirectory(shutil.copytree("creator", Path("copy")))
@@ -221,6 +223,7 @@ def test_store_that_lacks_recorded_epochs_gives_no_answer(run_loom, outdated_cha
     assert result.exit_status == 2 and "was finalized" in result.stderr and not result.stdout
 
 
+@pytest.mark.slow
 def test_follower_refuses_to_drop_recorded_epochs(run_loom, outdated_chain):
     directory, command = outdated_chain.directory, f"{MIGRATE} --genesis unaware/genesis.json"
     assert run_loom(f"{MIGRATE} unaware --members 0.json").exit_status == 0

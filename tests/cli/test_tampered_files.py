@@ -101,6 +101,7 @@ def test_altered_store_gives_the_true_successor_or_none(run_loom, stored_chain):
     assert expected and results.keys() == {expected, None}, results.values()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["export", "verify"])
 def test_altered_store_of_a_release_gives_the_true_result_or_fails(run_loom, command):
     path = shutil.copytree(Path(__file__).parent / "released_runs" / "direct_exchange", Path("original"))

@@ -22,6 +22,7 @@ def list_forks(simulation):
     return [violation for violation in violations if violation.invariant in ("fork", "double_vote")]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("epoch", "outbound_only_fraction"), [(4, 0), (4, 0.5), (0, 0)])
 @pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12), (22, 19)])
 def test_restored_quorum_does_not_fork_while_another_member_runs(

@@ -98,6 +98,7 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     assert max_bytes < cap_bytes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("behavior", "drops_locks"),
     [("equivocate", True), ("equivocate", False), ("withhold_data", False), ("withhold_beacon", False)],

@@ -9,6 +9,7 @@ import pytest
 pytest.importorskip("torch")
 
 
+@pytest.mark.slow
 def test_emulated_ptx_equals_the_reference(pytestconfig):
     pytest.importorskip("triton")
     command = [sys.executable, "-m", "benchmarks.gpu_emulate", "tests/exact/test_cuda_backend.py", "-k"]

@@ -119,6 +119,7 @@ def test_block_that_omits_held_parts_is_refused(start_mesh, monkeypatch):
     assert [list_contributor_masks(simulation, epoch) for epoch in range(1, 5)] == [[0b1111] * 2] * 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("epochs_per_join", [0, 2])
 def test_group_count_and_rounds_follow_a_growing_registry(start_mesh, epochs_per_join):
     simulation = start_mesh(node_count=4, group_count=None, max_direct_group_count=2, era_epochs=4)

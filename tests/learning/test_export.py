@@ -35,6 +35,7 @@ def prepare_bpe_data(source_directory):
     return DataConfig("shards", str(source_directory / "data"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("source", ["directory", "shards"])
 def test_transformers_reproduces_the_loss_and_generates_the_training_text(tmp_path, source):
     torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")

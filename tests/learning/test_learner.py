@@ -71,6 +71,7 @@ def test_more_groups_reach_a_lower_loss():
     assert compute_loss(learner, learner.create_initial_checkpoint()) - 1 > losses[0] > losses[1] > losses[2]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("model", "settings"),
     [
@@ -107,6 +108,7 @@ def test_checkpoint_has_the_recorded_digest():
     assert hashlib.sha256(data).hexdigest()[:16] == "21f0e0164a7be2cb"
 
 
+@pytest.mark.slow
 def test_worker_processes_give_the_same_checkpoint():
     learner, run = create_learner(), OfflineRun(create_settings(3), 2, 5, era_epochs=3, missing_share=0.2)
     checkpoints = [
@@ -122,6 +124,7 @@ def test_worker_processes_give_the_same_checkpoint():
     assert encode_checkpoint(learner, checkpoints[0]) == encode_checkpoint(learner, checkpoints[1])
 
 
+@pytest.mark.slow
 def test_replay_needs_only_the_window():
     """The payload is so small that most periods exceed the window."""
     learner, settings = create_learner(model=UNALIGNED_MODEL, depth=3), create_settings(1, 0, 1, 7)
@@ -219,6 +222,7 @@ def test_deltas_need_no_data_after_a_prefetch():
     assert encode_checkpoint(voter, actual) == encode_checkpoint(learner, expected)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("epoch_count", [70, 300, 600])
 def test_deltas_apply_during_a_mirror_outage_of_over_64_epochs(monkeypatch, epoch_count):
     learner, settings = create_learner(depth=1), create_settings()

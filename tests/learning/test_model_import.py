@@ -60,6 +60,7 @@ def test_imported_model_keeps_its_loss_and_exports_again(tmp_path, capsys):
     assert compute_transformers_losses(tmp_path / "export") == pytest.approx(expected_losses, rel=1e-6)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("file_name", "fields", "message"),
     [

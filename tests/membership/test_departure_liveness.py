@@ -53,6 +53,7 @@ def count_merging_blocks(simulation, epoch_count):
     return sum(bool(list_merged_groups(block.entry.manifest)) for block in blocks)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("overlap_epochs", [1, 25])
 def test_mesh_finalizes_and_merges_after_its_public_node_is_replaced(overlap_epochs):
     simulation = start_mesh(7, public_count=1)
@@ -86,6 +87,7 @@ def test_leaver_that_the_quorum_needs_votes_until_the_crashed_nodes_are_evicted(
     assert not is_registered(simulation, leaver)
 
 
+@pytest.mark.slow
 def test_last_public_node_stays_registered_and_resumes_a_restarted_mesh():
     simulation = start_mesh(8, public_count=2)
     first, last = list_public_hosts(simulation)
@@ -133,6 +135,7 @@ def test_member_that_opens_a_port_resumes_a_mesh_whose_public_node_is_lost():
     assert substitute.index in simulation.monitor.latest_state.roster.public_nodes
 
 
+@pytest.mark.slow
 def test_unregistered_public_node_resumes_a_mesh_whose_last_public_node_has_left():
     simulation = start_mesh(8, public_count=2)
     first, last = list_public_hosts(simulation)
@@ -153,6 +156,7 @@ def test_status_names_the_missing_public_node(pause_seconds):
         assert not host.process or "--advertise" in host.process.core.get_status().stall_reason
 
 
+@pytest.mark.slow
 def test_public_newcomer_resumes_a_mesh_whose_public_node_is_lost():
     simulation = start_mesh(5, public_count=1)
     newcomer = replace_public_host(simulation)
@@ -171,6 +175,7 @@ def test_public_newcomer_resumes_members_behind_symmetric_nats(node_count, symme
     run_epochs(simulation, 4)
 
 
+@pytest.mark.slow
 def test_members_look_up_the_only_public_node_at_an_unregistered_one():
     simulation = start_mesh(6, public_count=1)
     (founder,) = list_public_hosts(simulation)

@@ -59,6 +59,7 @@ def test_unfinished_handover_leaves_no_registered_node_at_the_daily_limit(monkey
     check_remaining_mesh(simulation)
 
 
+@pytest.mark.slow
 def test_deferral_by_the_departure_rate_does_not_use_up_the_timeout(monkeypatch):
     monkeypatch.setattr(machine, "MAX_DEFERRED_EPOCHS", 6)  # The real value takes a mesh of 240 nodes to exceed.
     simulation = start_mesh(20)

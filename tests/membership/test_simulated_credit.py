@@ -61,6 +61,7 @@ def test_members_that_reach_no_collector_get_all_credit():
     assert_merged_tasks_are_credited(simulation, simulation.hosts, 25)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("node_count", "leaver_count"), [(4, 1), (10, 1), (10, 5)])
 def test_leavers_and_remaining_nodes_get_all_credit(period_epochs, node_count, leaver_count):
     simulation = start_mesh({}, node_count=node_count)
@@ -102,6 +103,7 @@ def restart_first_host(simulation):
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 20)
 
 
+@pytest.mark.slow
 def test_node_that_returns_after_its_periods_have_expired_gets_all_credit():
     simulation = start_mesh({}, node_count=8)
     simulation.stop_process(simulation.hosts[0])

@@ -81,6 +81,7 @@ def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_leader_crashed", [False, True])
 @pytest.mark.parametrize(("node_count", "leaver_count"), [(10, 1), (10, 4), (30, 21)])
 @pytest.mark.parametrize("training_seconds", [0.5, LONG_TASK_SECONDS])
@@ -180,6 +181,7 @@ def test_node_whose_heartbeats_are_all_lost_cancels_its_eviction(monkeypatch):
     assert all(3 in state.registry for state in states)
 
 
+@pytest.mark.slow
 def test_founder_whose_account_has_expired_returns_with_its_credit(monkeypatch):
     monkeypatch.setattr(registry, "EXPIRY_MARGIN_EPOCHS", 12)
     simulation = start_mesh({"era_epochs": 4})
@@ -245,6 +247,7 @@ def test_node_without_deltas_for_twelve_epochs_stays_registered_while_a_crashed_
     assert core.ledger.tip_epoch >= 29
 
 
+@pytest.mark.slow
 def test_node_that_never_gets_deltas_is_evicted_after_the_lag_limit(monkeypatch):
     simulation = start_mesh()
     core = simulation.hosts[3].process.core

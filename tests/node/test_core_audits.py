@@ -10,6 +10,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("run_epoch_count", [1, 12])
 def test_audit_of_a_captured_group_raises_an_alarm_and_bans_its_signers(run_epoch_count):
     simulation = Simulation(
@@ -112,6 +113,7 @@ def test_stopped_member_of_the_smallest_registry_gets_no_new_case():
     assert not any(0 in case.auditors for case in simulation.monitor.latest_state.audits.pending)
 
 
+@pytest.mark.slow
 def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monkeypatch):
     replay_case = auditor.replay_case
 

@@ -106,6 +106,7 @@ def test_jury_passes_a_merge_whose_auditor_is_silent():
     assert (case.epoch, True) in finish_run(simulation)
 
 
+@pytest.mark.slow
 def test_inputs_survive_a_restart_of_all_nodes():
     simulation = create_simulation({"final_epoch": 10})
     assert simulation.run_to_epoch(6)
@@ -117,6 +118,7 @@ def test_inputs_survive_a_restart_of_all_nodes():
     assert (5, False) in finish_run(simulation)
 
 
+@pytest.mark.slow
 def test_retained_inputs_do_not_accumulate():
     simulation = create_simulation({"audit_fraction": 0.01})
     assert simulation.run_to_epoch(20)

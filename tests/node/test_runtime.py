@@ -142,6 +142,7 @@ def test_node_reopens_a_store_that_is_damaged_while_it_runs(nodes):
     assert [event["pid"] for event in nodes[0].read_events("started")] == [nodes[0].process.pid] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
 def test_node_resumes_when_its_disk_accepts_writes_again(nodes):
     import resource

@@ -113,6 +113,7 @@ def list_credited_epochs(simulation, node_id):
     return {epoch for epoch, member in updates if member == node_id}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pause_time", [19, 20, 21, 22])
 def test_credit_that_a_snapshot_skips_is_not_denied(pause_time):
     simulation = create_simulation(Fault(pause_time, "pause", (0,), duration_seconds=120))
@@ -123,6 +124,7 @@ def test_credit_that_a_snapshot_skips_is_not_denied(pause_time):
     assert not list_credited_epochs(simulation, 0) & set(status.credit_refusals)
 
 
+@pytest.mark.slow
 def test_node_without_its_store_reports_its_earlier_credit_as_unknown():
     simulation = create_simulation(Fault(150, "crash", (0,), duration_seconds=5, disk="empty"))
     simulation.advance_time(250)

@@ -88,6 +88,7 @@ def test_history_outlives_all_genesis_nodes():
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_small_mesh_admits_three_times_its_size_at_once():
     simulation = Simulation(create_small_config(node_count=4))
     simulation.run_to_epoch(5)
@@ -160,6 +161,7 @@ def test_joiner_uses_deltas_if_no_peer_holds_the_last_snapshot():
     assert simulation.run_until(lambda: joiner.process.core.tip.state.epoch >= 16)
 
 
+@pytest.mark.slow
 def test_nodes_that_request_old_slices_without_end_cannot_block_a_joiner():
     adversary = AdversaryConfig(("drain_servers",))
     simulation = Simulation(create_small_config(node_count=8, hostile_fraction=0.25, adversary=adversary))

@@ -91,6 +91,7 @@ def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero
     assert list_violations_of_late_founders(config, tuple(range(node_count // 3))) == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3, 6))
 def test_late_founders_do_not_extend_a_weak_confirmation_of_checkpoint_zero_to_a_later_base(seed):
     config = create_small_config({"pipeline_depth": 1}, seed=seed, node_count=16, outbound_only_fraction=14 / 16)
@@ -107,6 +108,7 @@ def test_late_founders_do_not_extend_a_weak_confirmation_of_checkpoint_zero_to_a
     assert [item for item in simulation.monitor.records.violations if item.invariant == "stale_base"] == []
 
 
+@pytest.mark.slow
 def test_half_of_the_public_founders_do_not_confirm_checkpoint_zero():
     config = create_small_config(node_count=13, outbound_only_fraction=0.7)
     state = Simulation(config).monitor.latest_state

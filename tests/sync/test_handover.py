@@ -147,6 +147,7 @@ def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(reques
     assert "custody" not in list_invariants(simulation)
 
 
+@pytest.mark.slow
 def test_checker_fails_departures_without_a_handover(monkeypatch):
     monkeypatch.setattr(SyncService, "_list_successors", lambda self: [])
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)

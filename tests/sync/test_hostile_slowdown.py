@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 from loom_mesh.storage.layout import StorageLayout
 from loom_mesh.sync.catch_up import backpressure
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -34,6 +36,7 @@ def record_slow_epochs(monkeypatch, simulation, attacker_index, epoch_count):
     return flags
 
 
+@pytest.mark.slow
 def test_hostile_one_of_two_public_nodes_slows_an_eighth_of_the_epochs(monkeypatch):
     simulation = start_mesh(public_count=2)
     flags = record_slow_epochs(monkeypatch, simulation, simulation.monitor.latest_state.roster.public_nodes[0], 48)

@@ -24,6 +24,7 @@ def simulation(monkeypatch):
     return test_retired_runs.migrate_mesh(monkeypatch, old)
 
 
+@pytest.mark.slow
 def test_status_names_the_old_epochs_for_which_a_newcomer_waits(simulation):
     core = simulation.admit_host().process.core
     assert simulation.run_to_epoch(30)

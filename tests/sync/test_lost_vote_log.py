@@ -123,6 +123,7 @@ def create_mesh_with_a_late_joiner():
     return simulation, simulation.admit_host()
 
 
+@pytest.mark.slow
 def test_joiner_keeps_its_vote_log_when_it_skips_to_its_ticket_again():
     simulation, joiner = create_mesh_with_a_late_joiner()
     assert simulation.run_to_epoch(100) and wait_for_vote(simulation, joiner)
@@ -133,6 +134,7 @@ def test_joiner_keeps_its_vote_log_when_it_skips_to_its_ticket_again():
     assert joiner.process.core.ledger.first_epoch
 
 
+@pytest.mark.slow
 def test_joiner_keeps_its_nonce_when_its_join_was_finalized_long_ago():
     simulation, joiner = create_mesh_with_a_late_joiner()
     membership = simulation.hosts[1].process.core.membership

@@ -99,6 +99,7 @@ def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(m
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_entry_backfill_is_not_limited_by_the_scan_rate(monkeypatch):
     monkeypatch.setattr(history_scan, "MAX_STRIPE_BYTES", 0)  # Two epochs per tick, as with deltas of over 5.6 MB.
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)

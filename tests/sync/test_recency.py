@@ -26,6 +26,7 @@ def test_only_running_relay_resumes_training_after_a_pause(reachable_count):
     assert simulation.run_until(lambda: list_task_times(simulation, relay)[-1] > resume_time)
 
 
+@pytest.mark.slow
 def test_cut_off_peers_do_not_vouch_for_a_restarted_node():
     faults = (Fault(20, "partition", (0, 1, 2, 3)), Fault(20, "crash", (0,), 80))
     simulation = Simulation(create_small_config(node_count=14, faults=faults))

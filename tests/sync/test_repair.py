@@ -122,6 +122,7 @@ def test_share_is_not_given_up_while_peers_hold_it(monkeypatch):
     assert simulation.monitor.latest_state.accounts[joiner.index].profile.lacks_history
 
 
+@pytest.mark.slow
 def test_entries_are_fetched_beyond_the_replicas(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     monkeypatch.setattr(replicas, "REPLICA_COUNT", 0)
@@ -203,6 +204,7 @@ def test_damaged_initial_weights_are_fetched_again(monkeypatch):
     assert simulation.run_until(lambda: disk.read_blob(digest), 300)
 
 
+@pytest.mark.slow
 def test_archive_node_fetches_the_initial_weights_although_it_is_no_replica(monkeypatch):
     simulation, _, predecessor = start_successor(monkeypatch)
     monkeypatch.setattr(replicas, "compute_rank", lambda transport_key, epoch: math.inf)

@@ -113,6 +113,7 @@ def test_sole_holder_of_a_retired_run_hands_it_over(monkeypatch):
     assert count_min_holders(others, old) >= 2
 
 
+@pytest.mark.slow
 def test_newcomer_lacks_history_until_it_holds_the_retired_run_despite_false_summaries(monkeypatch):
     old = start_mesh(LAST_EPOCH)
     simulation = migrate_mesh(monkeypatch, old)
@@ -308,6 +309,7 @@ def continue_run_with_huge_parts(monkeypatch, holder_count):
     return simulation, old
 
 
+@pytest.mark.slow
 def test_retired_run_with_parts_above_a_quarter_of_the_cap_is_handed_over(monkeypatch):
     simulation, old = continue_run_with_huge_parts(monkeypatch, holder_count=1)
     leaver, *others = simulation.hosts

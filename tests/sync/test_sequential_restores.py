@@ -22,6 +22,7 @@ def advance_epochs(simulation, epoch_count):
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + epoch_count)
 
 
+@pytest.mark.slow
 def test_restored_member_votes_without_its_share_only_while_a_quorum_holds_theirs(monkeypatch):
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     first, second, *_ = simulation.hosts
@@ -57,6 +58,7 @@ def test_status_permits_no_further_restore_while_a_restored_member_abstains():
     assert host.process.core.services.votes.has_log()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_status_permits_no_restore_after_a_snapshot_until_the_passed_deltas_are_fetched(restarts):
     """The member keeps its vote log and its registration, so its ledger does not skip."""
@@ -123,6 +125,7 @@ def test_lost_retired_run_delays_a_registration_only_once(monkeypatch):
     assert sync.lacks_history() and not sync.lacks_ledger_share()
 
 
+@pytest.mark.slow
 def test_departure_beside_waiting_members_keeps_a_quorum_of_voters(monkeypatch):
     simulation = start_mesh(40, node_count=7)
     voters, waiting, leaver = simulation.hosts[:2], simulation.hosts[2:4], simulation.hosts[-1]

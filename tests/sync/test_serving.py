@@ -131,6 +131,7 @@ def test_nodes_that_lose_their_disks_together_finish_in_turn_and_stay_live():
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_node_with_an_inflated_latency_estimate_catches_up():
     simulation = Simulation(create_small_config(node_count=8, loss_fraction=0.05))
     simulation.run_to_epoch(30)
@@ -151,6 +152,7 @@ def test_no_founder_of_four_is_evicted_while_it_serves_a_joiner(seed):
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_node_with_a_slow_uplink_and_a_backlog_of_polls_catches_up():
     simulation = Simulation(create_small_config(node_count=20))
     host = simulation.hosts[0]
@@ -178,6 +180,7 @@ class HoldDownloadSlots(Behavior):
             self.context.send_message(state.registry, ChunkRequest(key, ChunkAction.QUERY))
 
 
+@pytest.mark.slow
 def test_requesters_that_draw_nothing_do_not_block_a_newcomer(monkeypatch):
     monkeypatch.setitem(catalog.BEHAVIORS, "hold_slots", HoldDownloadSlots)
     adversary = AdversaryConfig(("hold_slots",))

@@ -30,6 +30,7 @@ def test_node_behind_a_symmetric_nat_catches_up_from_the_only_public_node(monkey
     assert host.process.core.tip.state.epoch >= 52
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_stale_profile", [False, True])
 def test_only_public_node_serves_more_than_the_chain_grows_with_the_payload_of_genesis_3(has_stale_profile):
     run = RunConfig(mesh=MeshConfig(payload_bytes=11_900, uplink_bits_per_second=1e6))

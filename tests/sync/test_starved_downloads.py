@@ -39,6 +39,7 @@ def test_sole_founder_admits_four_newcomers_at_once():
     assert reaches_registry_size(simulation, 5, last_epoch=120)
 
 
+@pytest.mark.slow
 def test_servers_that_their_budgets_limit_serve_twelve_newcomers_in_turn():
     simulation = start_mesh(TINY_RUN, node_count=4, epoch=70)
     for _ in range(12):
@@ -97,6 +98,7 @@ def test_newcomer_behind_a_symmetric_nat_outruns_the_chain_under_a_small_cap():
     assert reaches_registry_size(simulation, 5, last_epoch=200)
 
 
+@pytest.mark.slow
 def test_slow_downlink_receives_few_chunks_twice(request):
     mesh = replace(SMALL_MESH, traffic_fraction=0.6, snapshot_interval_epochs=16, uplink_bits_per_second=200_000)
     run = RunConfig(model=replace(TINY_MODEL, vocabulary_size=64), mesh=mesh)

@@ -56,6 +56,7 @@ def schedule_adoption(monkeypatch, **mesh_options):
     return simulation
 
 
+@pytest.mark.slow
 def test_node_downloads_adopted_weights_in_a_run_that_ends_before_the_next_snapshot(monkeypatch):
     simulation = schedule_adoption(monkeypatch, final_epoch=ADOPTION_EPOCH + 2)
     # Blocks without tasks can follow until the credit is settled, and must not bring a snapshot either.
@@ -102,6 +103,7 @@ def test_quorum_that_needs_a_node_without_the_adopted_weights_continues(monkeypa
     assert simulation.monitor.records.violations == []
 
 
+@pytest.mark.slow
 def test_node_names_unobtainable_adopted_weights_and_takes_a_later_snapshot(monkeypatch):
     simulation = schedule_adoption(monkeypatch)
     host = simulation.hosts[0]

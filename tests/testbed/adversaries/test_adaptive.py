@@ -51,6 +51,7 @@ def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_br
     assert is_broken or list_invariants(simulation) == set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_broken", [False, True])
 def test_sibling_blocks_harm_only_tasks_that_are_not_bound_to_their_base(monkeypatch, is_broken):
     if is_broken:

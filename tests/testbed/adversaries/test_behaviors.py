@@ -31,6 +31,7 @@ def honest_messages():
     return run_attack(AdversaryConfig(()))[1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", [name for name in BEHAVIOR_NAMES if not name.startswith("forge_merge")])
 def test_behavior_changes_messages_but_breaks_no_invariant(name, honest_messages):
     violations, messages = run_attack(AdversaryConfig((name,)))

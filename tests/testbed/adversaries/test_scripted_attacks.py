@@ -201,6 +201,7 @@ def test_joins_that_would_expire_before_their_block_take_no_room_in_it(start_att
     assert not any(isinstance(item, Join) for epoch in simulation.monitor.chain.values() for item in epoch.entry.body)
 
 
+@pytest.mark.slow
 def test_registrations_bypass_exhausted_relays_if_the_cap_is_large(monkeypatch):
     monkeypatch.setattr("loom_mesh.membership.machine.ENTRY_RELAY_COUNT", 0)  # As if attackers used up their quotas.
     simulation = Simulation(create_small_config({"traffic_fraction": 26}, node_count=8))  # The cap of 1.3B parameters.

@@ -217,6 +217,7 @@ def test_report_command_exits_with_1_on_a_broken_promise(history, tmp_path, caps
     assert json.loads((tmp_path / "report.json").read_text())["promises"]["P2"] is False
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("holder_names", "can_restore", "expected"),
     [
@@ -249,6 +250,7 @@ def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
     assert report["violations"].get("P1", []) == expected
 
 
+@pytest.mark.slow
 def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, monkeypatch):
     monkeypatch.setattr(thresholds.compute_quorum, "__code__", (lambda node_count: node_count // 2).__code__)
 
@@ -282,6 +284,7 @@ def test_node_that_trains_before_it_catches_up_breaks_p4(scenario_path, tmp_path
     assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=5, faults=faults)) == ["P4"]
 
 
+@pytest.mark.slow
 def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path, monkeypatch):
     def create_core(settings, environment):
         compute_update = environment.learner.compute_update

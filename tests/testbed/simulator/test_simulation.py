@@ -68,6 +68,7 @@ def test_mesh_finalizes_with_real_signatures():
     assert (report.violations, report.merged_fraction) == ([], 1)
 
 
+@pytest.mark.slow
 def test_sharded_simulation_agrees_with_a_single_process():
     reports = []
     for shard_count in (1, 2):
