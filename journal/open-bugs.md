@@ -14,6 +14,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A replay just after a restart | `network/test_invalid_traffic.py` | [Costs a quarter of the votes](bugs/replays-after-restart.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
 | Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
+| Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
 | Skewed views at little more than a quorum | `sync/test_recency.py` | [Was not tried](bugs/skewed-views.md) |
 | Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
@@ -37,6 +38,8 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
 
 ## Not measured
 
+- A migration of more than eight processes, and an upgrade of more than seven, or under systemd, Docker or Windows.
+- The cost of one more sync per task on a slow disk, and any speed of protocol 3.
 - [Replacing every node](bugs/replacing-every-node.md) three times in a mesh of 100, and the handover of 100 founders with a large state, which
   exceeded its script's 300 s.
 - A third new seed of `benchmark-16.toml`, and all 20,000 epochs of [the soak](soak.md). Their runs precede the last fixes.
@@ -64,6 +67,9 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
 - `test_leases_cover_every_scheduled_part_across_eras[3]` failed under another run id, and a catch-up once stood still for eleven epochs in
   `test_node_without_deltas_for_twelve_epochs...`. Neither was traced.
 - The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.
+- A founder that is behind cannot verify an upgrade's `ID.start`, so a false one makes it give up its vote in the successor (read, not run).
+- A sign-up line from before a migration reports that no peer answers, and does not name the successor.
+- Earlier pauses of a run of 0.2.0 count as trained epochs in its successor.
 - A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
 - `loom replay` refuses omitted updates that can earn credit.
