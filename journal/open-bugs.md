@@ -52,7 +52,10 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
 
 ## Leads
 
-- A record of 98,026 client requests at ac66c1e could observe 111 of 117 promises. Its checker flagged ten:
+- An independent tester made four records of protocol 3, with 7 or 8 real founders: 2,331 epochs, about 63,000 requests and 79 faults. They show no
+  lost data, fork or wrong credit, and 17 of 20 checks held. Credit took up to 13 epochs, nine windows in stalls had up to 231% of the cap, and
+  `loom verify URL` at a newcomer exceeded 150 s on a loaded machine. They had no attackers, NAT or damaged disks.
+- A record of 98,026 client requests of protocol 2, at ac66c1e, could observe 111 of 117 promises. Its checker flagged ten:
   - Seven are in the table above: the fork of disk snapshots, deltas after restores that ignored `History`, late credit, and two of four stopping.
   - One node of five did not serve two of 16 sampled checkpoints of a twice migrated run in time. No answer was wrong.
   - Four nodes sent two mirrors 67 requests during `Retry-After`, where the checker allows 64. This was not traced.
@@ -68,7 +71,7 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
   `test_node_without_deltas_for_twelve_epochs...`. Neither was traced.
 - The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.
 - A founder that is behind cannot verify an upgrade's `ID.start`, so a false one makes it give up its vote in the successor (read, not run).
-- A sign-up line from before a migration reports that no peer answers, and does not name the successor.
+- A node with an invitation from before a migration cannot tell that from a blocked port. Its status names both causes.
 - Earlier pauses of a run of 0.2.0 count as trained epochs in its successor.
 - A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.

@@ -202,7 +202,8 @@ class StatusReporter:
         if self._transport.received_bytes == 0:
             return (
                 "no peer has answered; check the peer addresses, the genesis and that UDP is not blocked, "
-                "or name a running node with --peer KEY@HOST:PORT"
+                "or name a running node with --peer KEY@HOST:PORT. If the operator has migrated or upgraded the run, "
+                "follow it with `loom migrate --genesis URL --run-id ID`"
             )
         if silent_seconds > SILENT_STALL_SHARE * idle_seconds:
             advice = f". Otherwise {PUBLIC_NODE_ADVICE}" if self._lacks_public_node(0) else ", and otherwise wait"

@@ -496,7 +496,21 @@ def test_open_dataset_waits_only_for_a_temporary_outage_within_its_timeout(
     config, mirror, status, outage_seconds, monkeypatch
 ):
     dataset = open_dataset(config, 2**16, mirror.url, outage_timeout_seconds=600)
-    end_time = file_store.time.monotonic() + outage_seconds
+    start_time = file_store.time.monotonic()
+    end_time = start_time + outage_seconds
+
+    class ThreadClock(threading.local):
+        """On a shared clock, the sleeps of concurrent reads add up, and can carry a read past its timeout."""
+
+        seconds = start_time
+
+        def monotonic(self):
+            return self.seconds
+
+        def sleep(self, seconds):
+            self.seconds += seconds + 1e-9
+
+    monkeypatch.setattr(file_store, "time", ThreadClock())
 
     def read_range(store, *arguments, read=file_store.HttpStore.read_range):
         if file_store.time.monotonic() < end_time:
