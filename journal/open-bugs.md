@@ -5,6 +5,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Bug | Test file | A fix |
 |---|---|---|
 | An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py` | [Is impossible](bugs/disk-snapshots.md) |
+| A memory snapshot whose clock stands still votes twice | `consensus/test_rollback_check.py` | [Has no signal](bugs/memory-snapshots.md) |
 | Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` | [Needs the brief's bound](bugs/departure-rate.md) |
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |

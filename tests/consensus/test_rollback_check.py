@@ -148,8 +148,10 @@ def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs
     assert not simulation.run_until(lambda: list_forks(simulation), 120)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_voted_since(seed, monkeypatch):
+@pytest.mark.parametrize(("seed", "has_clock_advanced"), [(0, True), (1, True), (2, True), (0, False)])
+def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_voted_since(
+    seed, has_clock_advanced, monkeypatch, request
+):
     simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
     aggregators = simulation.hosts[0].process.core.consensus.list_vote_aggregators(0)
@@ -160,6 +162,10 @@ def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_vo
     simulation.advance_time(120)
     assert host.process.core.consensus.instance.log.prepared_view >= 0 and simulation.monitor.latest_state.epoch == 4
     restore_snapshot()
+    if not has_clock_advanced:
+        host.process.clock._offset_seconds -= 120
+        reason = "without a jump of its clock, a restored process cannot notice the restore"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     written_logs = []
     monkeypatch.setattr(host.process.core.services.votes, "write_log", written_logs.append)
     simulation.advance_time(120)
