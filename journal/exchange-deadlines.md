@@ -2,7 +2,7 @@
 
 ## Problem
 
-With tasks of 30 to 180 s on home links, blocks merged 20 to 96% of the updates. `benchmarks/exchange_timeline.py` showed
+With tasks of 30 to 180 s on home links, blocks merged 20 to 96% of the updates. `benchmarks/epoch_time.py` showed
 three causes. All figures are simulated, with one run per seed. Other mechanisms changed between the runs.
 
 1. Each node derived its deadlines from its own task time. Fast mergers signed without a slow group up to 100 s before

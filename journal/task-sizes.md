@@ -13,7 +13,7 @@ the deciding rank of a depleted group, so no task falls below half of the quarti
 
 ## Measurements
 
-Simulated, `scenarios/benchmark-512.toml`, 6 kB, 110 epochs, one seed each, with `benchmarks/exchange_timeline.py`. Founders
+Simulated, `scenarios/benchmark-512.toml`, 6 kB, 110 epochs, one seed each, with `benchmarks/epoch_time.py`. Founders
 declared their speeds in the genesis. A fixed task's time is that at the mean speed; a group's is that of its deciding member.
 
 | Groups | Speed sigma | Task | Mean epoch | Merged |
