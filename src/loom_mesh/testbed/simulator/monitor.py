@@ -237,6 +237,10 @@ class Monitor:
         self.records.update_worst_window(itemized)
         if window.epoch_count == 1 and window.is_complete:
             self.records.window_bytes.append(window.total_bytes)
+            addressing = host.link.addressing
+            name = "symmetric" if addressing.is_symmetric else "punchable" if addressing.is_outbound_only else "public"
+            self.records.window_sums[name].add_window(itemized)
         if violation := window.describe_violation(self._rules.genesis.plan.traffic_cap_bytes):
+            self.records.window_sums["overruns"].add_window(itemized)
             largest = f"sent {dict(sent.most_common(4))}, received {dict(received.most_common(4))}"
             self.add_violation("traffic", f"{violation}; {largest}")

@@ -16,10 +16,18 @@ from loom_mesh.testbed.checker.progress import ProgressVerdict, count_merged_upd
 from loom_mesh.testbed.checker.roofline import compute_link_roofline
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.monitor import Monitor
-from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation
+from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation, WindowSum
 
 WARM_UP_EPOCHS = 2  # They fill the pipeline, and are left out of medians.
 TIMELINE_PERCENTILES = (10, 50, 90)
+WINDOW_PERCENTILES = (50, 99, 100)
+MAX_LISTED_VIOLATIONS = 4  # Per invariant.
+
+
+class WindowSummary(Struct, frozen=True):
+    count: int
+    percentile_bytes: list[float]
+    mean_bytes_by_type: dict[str, tuple[float, float]]  # Sent and received, as in `ItemizedWindow`.
 
 
 class Report(Struct, frozen=True):
@@ -43,6 +51,7 @@ class Report(Struct, frozen=True):
     max_window_bytes: int
     mean_window_bytes: float
     worst_window: ItemizedWindow | None
+    windows: dict[str, WindowSummary]  # See `Records.window_sums`.
     sent_bytes_by_type: dict[str, float]  # At IP level, per node and epoch.
     timeline_seconds: dict[str, list[float]]  # Percentiles, counted from the first finalization of the previous epoch.
     violations: list[Violation]
@@ -90,6 +99,19 @@ def compute_timeline(monitor: Monitor) -> dict[str, list[float]]:
     return dict(sorted(rows.items(), key=lambda row: row[1][1]))
 
 
+def summarize_windows(window_sum: WindowSum) -> WindowSummary:
+    count, sent, received = (
+        len(window_sum.total_bytes),
+        window_sum.sent_bytes_by_type,
+        window_sum.received_bytes_by_type,
+    )
+    return WindowSummary(
+        count=count,
+        percentile_bytes=np.percentile(window_sum.total_bytes, WINDOW_PERCENTILES).tolist(),
+        mean_bytes_by_type={name: (sent[name] / count, received[name] / count) for name in sent + received},
+    )
+
+
 def create_report(mesh: Mesh) -> Report:
     monitor, records, plan = mesh.monitor, mesh.monitor.records, mesh.genesis.plan
     chain = list(monitor.chain.values())
@@ -132,6 +154,7 @@ def create_report(mesh: Mesh) -> Report:
         max_window_bytes=max(records.window_bytes, default=0),
         mean_window_bytes=statistics.fmean(records.window_bytes or [0]),
         worst_window=records.worst_window,
+        windows={name: summarize_windows(window_sum) for name, window_sum in sorted(records.window_sums.items())},
         sent_bytes_by_type={name: count / node_epoch_count for name, count in records.sent_bytes_by_type.most_common()},
         timeline_seconds=compute_timeline(monitor),
         violations=records.violations,
@@ -150,10 +173,29 @@ def _format_window(itemized: ItemizedWindow) -> list[str]:
     ]
 
 
+def _format_window_summaries(summaries: dict[str, WindowSummary]) -> list[str]:
+    totals: defaultdict[str, float] = defaultdict(float)
+    for summary in summaries.values():
+        for name, pair in summary.mean_bytes_by_type.items():
+            totals[name] += sum(pair)
+    rows = {
+        "mean bytes sent/received": [f"{name} ({summary.count})" for name, summary in summaries.items()],
+        f"  kB, percentiles {WINDOW_PERCENTILES}": [
+            "/".join(f"{value / 1000:.0f}" for value in summary.percentile_bytes) for summary in summaries.values()
+        ],
+    }
+    for name in sorted(totals, key=totals.__getitem__, reverse=True):
+        pairs = (summary.mean_bytes_by_type.get(name, (0, 0)) for summary in summaries.values())
+        rows[f"  {name}"] = [f"{sent:.0f}/{received:.0f}" for sent, received in pairs]
+    return [f"{name:34}" + "".join(f"{cell:>20}" for cell in cells) for name, cells in rows.items()]
+
+
 def format_report(report: Report) -> str:
     median, credited = report.median_epoch_seconds, report.credited_fraction
     durations = zip(report.epoch_durations_seconds, report.views, strict=True)
-    first_violations = {violation.invariant: violation for violation in reversed(report.violations)}
+    violations = defaultdict(list)
+    for invariant, time, text in report.violations:
+        violations[invariant].append(f"  {time:.2f} s {invariant}: {text}")
     lines = [
         f"simulated: {report.node_count} nodes, {report.group_count} groups, {report.registry_size} registered, "
         f"{report.banned_count} banned, trace {report.trace_digest[:12]}",
@@ -175,11 +217,10 @@ def format_report(report: Report) -> str:
         f"cap {report.traffic_cap_bytes} bytes",
         f"seconds since the previous finalization, percentiles {TIMELINE_PERCENTILES}:",
         *(f"  {name:24}" + "".join(f"{x:8.2f}" for x in row) for name, row in report.timeline_seconds.items()),
-        "bytes sent per node and epoch:",
-        *(f"  {name:24}{count:8.0f}" for name, count in report.sent_bytes_by_type.items()),
+        *_format_window_summaries(report.windows),
         *(_format_window(report.worst_window) if report.worst_window else ()),
         f"progress: {'; '.join(report.progress.failures) or 'yes'} ({report.progress.counted_epoch_count} epochs)",
         f"violations: {dict(Counter(violation.invariant for violation in report.violations)) or 0}",
-        *(f"  {time:.2f} s {name}: {text}" for name, time, text in first_violations.values()),
+        *(line for texts in violations.values() for line in texts[:MAX_LISTED_VIOLATIONS]),
     ]
     return "\n".join(lines)
