@@ -7,6 +7,8 @@ from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import pack_address
 from loom_mesh.network.directory import Directory
 from loom_mesh.network.interface import Address, LevelName, NetworkStatus, Timer
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.neighbors import Neighbors
 from loom_mesh.network.path_messages import (
     AddressRecord,
     Challenge,
@@ -27,10 +29,10 @@ _DUPLICATE_KEY_WARNING_SECONDS = 120.0  # After the latest RESYNC.
 
 
 class Connectivity:
-    def __init__(self, paths: PathManager) -> None:
+    def __init__(self, paths: PathManager, limits: TransportLimits) -> None:
         self.tester = ReachabilityTester(paths)
         self._paths, self._directory = paths, Directory(paths)
-        self.neighbor_keys: list[bytes] = []
+        self.neighbors = Neighbors(paths, limits)
         self._timer: Timer | None = None
 
     def run_maintenance(self) -> None:
@@ -39,8 +41,7 @@ class Connectivity:
         self.tester.continue_test()
         self._check_public_nodes()
         self._directory.publish_record()
-        for session in filter(None, map(self._paths.sessions.open_session, self.neighbor_keys)):
-            self._paths.keep_open(session)
+        self.neighbors.maintain_paths()
         self._paths.continue_tests()
 
     def _check_public_nodes(self) -> None:

@@ -6,7 +6,7 @@ thread-safe. docs/transport.md gives the rules and their limits.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -86,7 +86,7 @@ class Endpoint:
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
-        self._connectivity = Connectivity(self._paths)
+        self._connectivity = Connectivity(self._paths, limits)
         self._relay = MessageRelay(self._paths, limits.datagram_bytes, self._has_short_queue)
         self._replay_guard = ReplayGuard(self._paths, self._meter, limits)
 
@@ -134,8 +134,10 @@ class Endpoint:
         if session and session.path.address and (throttle := self._flow_control.create_throttle(session, account)):
             self._paths.send_reply(session, session.path.address, throttle)
 
-    def set_neighbors(self, transport_keys: Iterable[bytes]) -> None:
-        self._connectivity.neighbor_keys = [key for key in dict.fromkeys(transport_keys) if key != self.transport_key]
+    def set_neighbors(
+        self, current_keys: Iterable[bytes], upcoming_seconds: Mapping[bytes, float] | None = None
+    ) -> None:
+        self._connectivity.neighbors.set_peers(current_keys, upcoming_seconds or {})
 
     def set_stalled(self, is_stalled: bool) -> None:
         self._paths.is_stalled = is_stalled

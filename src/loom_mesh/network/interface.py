@@ -1,6 +1,6 @@
 """What protocol code sees of time and of the network. The asyncio runtime and the simulator both supply these."""
 
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from enum import IntEnum
 from typing import Literal, NamedTuple, Protocol, TypeAlias
 
@@ -89,8 +89,10 @@ class Transport(Protocol):
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
         """A peer has sent a request of `account`. Throttle the peer if the budget has closed that account."""
 
-    def set_neighbors(self, transport_keys: Iterable[bytes]) -> None:
-        """Connect to these peers ahead of need, and keep the paths open until the next call."""
+    def set_neighbors(
+        self, current_keys: Iterable[bytes], upcoming_seconds: Mapping[bytes, float] | None = None
+    ) -> None:
+        """Open these paths, and keep them open until the next call. Each upcoming one is needed after its seconds."""
 
     def set_stalled(self, is_stalled: bool) -> None:
         """While true, send keepalives to directory nodes and test silent paths less often."""
