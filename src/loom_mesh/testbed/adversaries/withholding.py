@@ -7,6 +7,7 @@ from loom_mesh.consensus.hotstuff import VOTE_KINDS
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
+    Acknowledgement,
     Contribution,
     Message,
     PollReply,
@@ -75,3 +76,20 @@ class DeclareFastLink(WithholdEverything):
     def handle_tick(self) -> None:
         rate = self.declared_uplink_factor * self.context.plan.uplink_bytes_per_second
         self.core.membership.update_profile(uplink_bytes_per_second=min(int(rate), 2**31 - 1))
+
+
+class HoardRoles(WithholdVotes):
+    """Declares a fast link and sends heartbeats, so that it stays eligible as an aggregator and as a standby.
+
+    It acknowledges every honest contribution, so that the sender tries no further aggregator, and then drops it.
+    """
+
+    declared_uplink_factor = DeclareFastLink.declared_uplink_factor
+
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        if not isinstance(message, Contribution) or self.is_colluder(peer):
+            return True
+        if message.topic.kind in VOTE_KINDS:
+            signer_count = len(self.context.state.registry)
+            self.context.send_to_peer(peer, Acknowledgement(message.topic, message.level, message.index, signer_count))
+        return False
