@@ -95,7 +95,7 @@ def main():
         with record_phase("factors"):
             factors = learner.refresh_factors(checkpoint, settings)
         with record_phase("apply"):
-            delta = [[WeightedSlice(payload, GROUP_COUNT)] for payload in update.slices]
+            delta = [[WeightedSlice(payload, 2**GROUP_COUNT - 1)] for payload in update.slices]
             checkpoint = learner.apply_delta(checkpoint, settings, delta, factors)
         with record_phase("hash"):
             compute_weights_root(learner, checkpoint, 2**20)

@@ -6,7 +6,7 @@ from loom_mesh.chain.topology import Topology
 
 class TracingLearner:
     def merge_slices(self, settings, inputs, is_last_round):
-        return b"(%s)" % b" ".join(b"%d%s" % (item.weight, item.payload) for item in inputs)
+        return b"(%s)" % b" ".join(b"%d%s" % (item.contributors.bit_count(), item.payload) for item in inputs)
 
 
 @pytest.mark.parametrize(

@@ -271,7 +271,7 @@ def test_diverged_run_with_random_deltas_stays_reloadable_and_equal_on_backends(
         for unit in 4096, 2**-14, 1, 4096:
             update = learner.compute_update(checkpoint, Task(checkpoint.epoch + 1, 0, b"", settings), residual)
             noise = np.float16(unit).tobytes() + get_max_length(settings).to_bytes(2, "little") + generator.bytes(300)
-            delta = [[WeightedSlice(update.slices[0], 1)], [WeightedSlice(noise, 10**30)]]
+            delta = [[WeightedSlice(update.slices[0], 1)], [WeightedSlice(noise, 2**100 - 1)]]
             data, residual = (
                 encode_checkpoint(learner, learner.apply_delta(checkpoint, settings, delta)),
                 update.residual,
@@ -296,3 +296,14 @@ def test_invalid_arguments_are_refused():
         learner.apply_delta(base, replace(settings, slice_count=3), [[], []])
     with pytest.raises(ValueError, match="'head' has the magnitude nan"):
         learner.create_checkpoint({**learner.get_weights(base), "head": learner.get_weights(base)["head"] * np.nan}, 0)
+
+
+@pytest.mark.parametrize(("contributors", "expected_share"), [(0b010, 3 / 4), (0b110, 5 / 6)])
+def test_merge_weights_each_input_by_the_roots_of_its_task_sizes(contributors, expected_share):
+    settings = create_settings(3, 1, payload_bytes=8000, task_sizes=(2, 18, 8))
+    signs = np.random.default_rng(0).choice(np.float32([-1, 1]), (2, 500))
+    payloads = [encode_slice(settings, row, settings.sketch_slice_bytes) for row in signs]
+    inputs = [WeightedSlice(payloads[0], 0b001), WeightedSlice(payloads[1], contributors)]
+    merged = decode_slice(settings, create_learner().merge_slices(settings, inputs, True)).dequantize()
+    shares = np.linalg.lstsq(signs.T, merged[:500])[0]
+    assert shares == pytest.approx([1 - expected_share, expected_share], abs=0.02)

@@ -95,7 +95,7 @@ def merge_slices(
     """
     slices = list(filter(None, inputs))
     masks = [decode_mask(item.entry.contributors) for item in slices]
-    weighted = [WeightedSlice(item.payload, mask.bit_count()) for item, mask in zip(slices, masks, strict=True)]
+    weighted = [WeightedSlice(item.payload, mask) for item, mask in zip(slices, masks, strict=True)]
     commitments = sorted(
         (group, commitment)
         for item in slices
