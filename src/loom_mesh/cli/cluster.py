@@ -126,5 +126,7 @@ def _format_summary(report: dict[str, Any]) -> str:
     if losses := report["validation_losses"]:
         initial_loss, bigram_loss = report["initial_validation_loss"], report["bigram_loss"]
         lines.insert(1, f"Loss      {initial_loss:.3f} -> {losses[-1]:.3f} (bigram baseline {bigram_loss:.3f})")
+    if report["is_short_of_cpu"]:
+        lines.append(f"CPU       short: nodes waited for a core {report['cpu_wait_share']:.0%} of the time")
     verdicts = (f"{promise} {'kept' if is_kept else 'BROKEN'}" for promise, is_kept in report["promises"].items())
     return "\n".join(["", *lines, f"Promises  {', '.join(verdicts)}"])

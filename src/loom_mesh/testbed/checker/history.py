@@ -68,6 +68,7 @@ class NodeStopped(Observation, frozen=True):
     counters: Counters | None = None
     cpu_seconds: float = 0.0
     log_tail: str = ""
+    cpu_wait_seconds: float = 0.0  # For which the node's event loop was ready to run, but had no core.
 
 
 class NodePaused(Observation, frozen=True):

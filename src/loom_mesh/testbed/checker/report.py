@@ -36,6 +36,7 @@ Report: TypeAlias = dict[str, Any]
 
 REPORT_VERSION = 1
 MAX_LISTED_COUNT = 20
+MAX_CPU_WAIT_SHARE = 0.05  # Above this, the machines distort the times of a run.
 RESOURCE_NAMES = ("private_bytes", "python_block_count", "task_count", "thread_count", "descriptor_count")
 
 
@@ -206,6 +207,8 @@ def _summarize_processes(history: History, chain: RecordedChain) -> Report:
     lagging = [name for name in survivors if last_epochs.get(name, 0) < chain.last_epoch]
     exits = [f"{stop.node}: {stop.log_tail}" for stop in history.select_all(NodeStopped) if stop.reason == "exited"]
     honest_count = history.scenario.node_count - history.scenario.hostile_node_count
+    wait_seconds = sum(stop.cpu_wait_seconds for stop in stops)
+    cpu_wait_share = _compute_ratio(wait_seconds, honest_count * max(chain.finalization_times.values()))
     return {
         "machine_count": machines[0].machine_count,
         "unfinished_machines": sorted(set(range(machines[0].machine_count)) - {end.machine_index for end in finished}),
@@ -215,6 +218,8 @@ def _summarize_processes(history: History, chain: RecordedChain) -> Report:
         "cpu_seconds_per_node_epoch": _compute_ratio(
             sum(stop.cpu_seconds for stop in stops), honest_count * chain.last_epoch
         ),
+        "cpu_wait_share": cpu_wait_share,
+        "is_short_of_cpu": (cpu_wait_share or 0) > MAX_CPU_WAIT_SHARE,
         "max_router_lag_seconds": max((end.router_lag_seconds for end in finished), default=None),
         "lagging_node_count": len(lagging),
         "lagging_nodes": lagging[:MAX_LISTED_COUNT],

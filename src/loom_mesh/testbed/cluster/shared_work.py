@@ -82,8 +82,13 @@ class SharedResults:
         def apply_delta(
             parent: Checkpoint, settings: EpochSettings, delta: Delta, factors: Arrays | None = None
         ) -> Checkpoint:
-            digest = hash_values("delta", hash_checkpoint(parent), settings, delta)
-            return self._get_result(digest, lambda: learner.apply_delta(parent, settings, delta, factors))
+            def compute_checkpoint() -> tuple[Checkpoint, bytes]:
+                checkpoint = learner.apply_delta(parent, settings, delta, factors)
+                return checkpoint, hash_checkpoint(checkpoint)
+
+            inputs_digest = hash_values("delta", hash_checkpoint(parent), settings, delta)
+            checkpoint, self._digests[checkpoint] = self._get_result(inputs_digest, compute_checkpoint)
+            return checkpoint
 
         def compute_update(base: Checkpoint, task: Task, residual: Residual | None) -> Update:
             if residual and residual not in self._digests:

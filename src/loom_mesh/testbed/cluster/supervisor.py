@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import psutil
@@ -31,6 +32,11 @@ BOOTSTRAP_PEER_COUNT = 3
 LEAVE_TIMEOUT_SECONDS = 600.0  # A leaver keeps voting for a few epochs.
 LOG_TAIL_CHARACTERS = 1200
 CORRUPT_STORE_MESSAGE = "restart the node"  # A node that finds structural damage while running exits with this advice.
+
+
+class _CpuUsage(NamedTuple):
+    busy_seconds: float = 0.0
+    wait_seconds: float = 0.0
 
 
 @dataclass
@@ -124,11 +130,11 @@ class Supervisor:
     def kill_nodes(self, nodes: Iterable[Node], reason: StopReason = "killed") -> None:
         """Kill all of `nodes` at one moment, and then reap them."""
         running = [node for node in nodes if node.process]
-        cpu_seconds = [_read_cpu_seconds(node) for node in running]
+        usages = [_read_cpu_usage(node) for node in running]
         for node in running:
             node.send_signal(signal.SIGKILL)
-        for node, seconds in zip(running, cpu_seconds, strict=True):
-            self._reap_node(node, reason, seconds)
+        for node, usage in zip(running, usages, strict=True):
+            self._reap_node(node, reason, usage)
 
     def request_leave(self, node: Node) -> None:
         if node.process and node.leave_deadline is None:
@@ -160,7 +166,7 @@ class Supervisor:
                     self.kill_nodes([node], "exited" if node.process.exitcode == 1 else "left")
             elif node.process.exitcode is not None:
                 is_expected = node.has_corrupt_disk and CORRUPT_STORE_MESSAGE in self._read_log_tail(node)
-                self._reap_node(node, "left" if is_expected else "exited", 0.0)
+                self._reap_node(node, "left" if is_expected else "exited", _CpuUsage())
                 failed += [] if is_expected else [node]
         return failed
 
@@ -176,7 +182,7 @@ class Supervisor:
         path = self.get_directory(node).path / LOG_FILE_NAME
         return path.read_text(encoding="utf-8", errors="replace")[-LOG_TAIL_CHARACTERS:] if path.exists() else ""
 
-    def _reap_node(self, node: Node, reason: StopReason, cpu_seconds: float) -> None:
+    def _reap_node(self, node: Node, reason: StopReason, usage: _CpuUsage) -> None:
         if (process := node.process) is None:
             return
         self._network.state.ports[node.slot] = 0
@@ -185,12 +191,15 @@ class Supervisor:
         node.process, node.is_paused, node.leave_deadline = None, False, None
         process.close()
         now, counters = self._history.get_time(), self._network.read_counters(node.slot)
-        self._history.append_observation(NodeStopped(now, node.name, reason, counters, cpu_seconds, log_tail))
+        stopped = NodeStopped(now, node.name, reason, counters, usage.busy_seconds, log_tail, usage.wait_seconds)
+        self._history.append_observation(stopped)
 
 
-def _read_cpu_seconds(node: Node) -> float:
-    with contextlib.suppress(psutil.Error):
+def _read_cpu_usage(node: Node) -> _CpuUsage:
+    busy_seconds = wait_seconds = 0.0
+    with contextlib.suppress(psutil.Error, OSError):
         if node.process and node.process.exitcode is None:
             times = psutil.Process(node.process.pid).cpu_times()
-            return round(times.user + times.system, 2)
-    return 0.0
+            busy_seconds = times.user + times.system
+            wait_seconds = int(Path(f"/proc/{node.process.pid}/schedstat").read_bytes().split()[1]) / 1e9
+    return _CpuUsage(round(busy_seconds, 2), round(wait_seconds, 2))
