@@ -318,6 +318,7 @@ class ChainState(Record, frozen=True, dict=True):
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
     open_tasks: tuple[OpenTasks, ...] = ()
     proved_tasks: tuple[tuple[bytes, int], ...] = ()  # Key hash and epoch of those that the latest block has credited.
+    tree_seeds: tuple[bytes, ...] = ()  # See `chain.tree_keys`.
 
     @property
     def trained_epoch_count(self) -> int:

@@ -52,6 +52,7 @@ from loom_mesh.chain.state import (
 )
 from loom_mesh.chain.steering import add_restore_point, has_training_ended
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.chain.tree_keys import advance_tree_seeds
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
@@ -136,7 +137,7 @@ class ChainRules:
             is_finished=inherited_state.is_finished,
             open_tasks=inherited_state.open_tasks,
         )
-        state = replace(state, candidates=state.roster)
+        state = replace(state, candidates=state.roster, tree_seeds=advance_tree_seeds(state))
         depth = genesis.config.mesh.pipeline_depth
         for controls in (*inherited_state.controls[-depth:], *(state.controls,) * depth)[:depth]:
             state = replace(state, controls=controls)
@@ -227,7 +228,7 @@ class ChainRules:
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
         )
-        state = replace(state, audits=advance_audits(state, mesh))
+        state = replace(state, audits=advance_audits(state, mesh), tree_seeds=advance_tree_seeds(state))
         # The block after the last task samples the last audits.
         awaits_audits = state.audits.pending or (merged.assignment.has_task and state.merged_token_count)
         is_complete = has_ended and not awaits_audits and all(is_settled(period, block.epoch) for period in periods)
