@@ -37,7 +37,7 @@ RESET_FIELDS = {
     "all nodes restart": {"missed_heartbeats", "attendance_epoch", "attendance_leaders", "failed_leaders"},
     "roles are drawn again": {"assignments", "next_leader", "omitting_leaders", "merger_miss_counts"},
     "they name epochs that only the old run stores": {"recent", "audits", "restore_points", "proved_tasks"},
-    "running nodes declare them again": {"pace_declarations"},
+    "running nodes declare them again": {"pace_declarations", "task_feedback"},
 }
 
 

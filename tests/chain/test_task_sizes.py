@@ -1,7 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.task_sizes import list_task_sizes
+from loom_mesh.chain.config import MeshConfig
+from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, ChangeTraining, TaskDeclaration
+from loom_mesh.chain.steering import change_controls
+from loom_mesh.chain.task_sizes import MIN_PERCENT, get_task_seconds, list_task_sizes
 
 
 def declare_capacities(chain, capacities):
@@ -35,10 +38,85 @@ def test_hostile_members_of_a_depleted_group_halve_its_task_at_most(create_chain
     era = chain.state.assignments[-1].era
     declare_capacities(chain, dict.fromkeys(range(24), 20) | dict.fromkeys(era.groups[0][:3], 0))
     state = replace(chain.state, registry=(*era.groups[0][:6], *era.groups[1]))
-    assert list_task_sizes(state, era, chain.genesis.config) == (10, 20)
+    assert list_task_sizes(state, era, (1, 1), chain.genesis.config) == (10, 20)
 
 
 def test_declared_speeds_do_not_change_a_fixed_task_size(create_chain):
     chain = create_chain(24, group_count=2)
     expected = (chain.genesis.config.training.get_sequence_count(),) * 2
     assert declare_capacities(chain, dict.fromkeys(range(24), 3)).settings.task_sizes == expected
+
+
+def test_departure_changes_the_pacing_member_only_after_a_reset(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1)
+    era = chain.state.assignments[-1].era
+    declare_capacities(chain, {node_id: 20 + index for group in era.groups for index, node_id in enumerate(group)})
+    size, fastest = chain.state.assignments[-1].settings.task_sizes[0], era.groups[0][-1]
+    state = chain.append_block(chain.create_departure(fastest))
+    assert fastest not in state.registry
+    assert list_task_sizes(state, era, (1, 1), chain.genesis.config) == (size, size)
+    assert list_task_sizes(state, era, (state.epoch + 3, 1), chain.genesis.config) == (size - 1, size)
+
+
+def declare_duration(chain, milliseconds, block_count, **options):
+    for _ in range(block_count):
+        chain.append_block(TaskDeclaration(milliseconds, is_late=False), **options)
+    return chain.state.assignments[-1]
+
+
+def test_task_duration_follows_the_declarations_up_to_the_ceiling(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1, max_task_seconds=3)
+    declare_capacities(chain, dict.fromkeys(range(24), 20))
+    assignment = declare_duration(chain, 2000, 15)
+    assert (assignment.task_seconds, assignment.settings.task_sizes) == (2, (40, 40))
+    assert declare_duration(chain, MAX_PACE_MILLISECONDS, 15).task_seconds == 3
+    assert declare_duration(chain, 500, 40).settings.task_sizes == (10, 10)
+
+
+@pytest.mark.parametrize(("milliseconds", "expected"), [(0, 9.524), (MAX_PACE_MILLISECONDS, 10.5)])
+def test_one_honest_leader_undoes_a_false_duration(create_chain, milliseconds, expected):
+    chain = create_chain(task_seconds=10, max_task_seconds=100)
+    assert declare_duration(chain, milliseconds, 1).task_seconds == expected
+    assert declare_duration(chain, 10_000, 1).task_seconds == 10
+
+
+@pytest.mark.parametrize(
+    ("max_task_seconds", "options"), [(None, {}), (100, {"view": 1}), (100, {"is_empty": True})], ids=str
+)
+def test_declarations_change_no_explicit_duration_and_count_only_in_healthy_blocks(
+    create_chain, max_task_seconds, options
+):
+    chain = create_chain(task_seconds=10, max_task_seconds=max_task_seconds)
+    assert declare_duration(chain, 20_000, 2, **options).task_seconds == 10
+
+
+@pytest.mark.parametrize(("change", "expected"), [(ChangeTraining(task_seconds=4), 4), (ChangeTraining(7), 0)])
+def test_steered_size_or_duration_ends_the_feedback(create_chain, change, expected):
+    chain = create_chain(task_seconds=10, max_task_seconds=100)
+    declare_duration(chain, 20_000, 2)
+    chain.state = replace(chain.state, controls=change_controls(chain.state.controls, change))
+    assert get_task_seconds(chain.state) == declare_duration(chain, 20_000, 2).task_seconds == expected
+
+
+def test_leaders_correct_only_their_own_group_until_the_next_era(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1, era_epochs=64)
+    declare_capacities(chain, dict.fromkeys(range(24), 100))
+    while (assignment := chain.state.assignments[-1]).epoch < 64:
+        current = chain.state.assignments[0]
+        chain.append_block(TaskDeclaration(1000, is_late=current.find_group(current.leader) == 0))
+    assert assignment.settings.task_sizes == (MIN_PERCENT, 100)
+    assert chain.append_block().assignments[-1].settings.task_sizes == (100, 100)
+
+
+def test_omissions_shrink_a_task_until_its_reset_is_pending(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1)
+    declare_capacities(chain, dict.fromkeys(range(24), 100))
+    while chain.state.assignments[-1].residual_start_epochs[1] == 1:
+        sizes = chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes
+    assert sizes[0] == 100 > sizes[1] >= 90
+    assert chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes == sizes
+
+
+def test_first_guess_above_the_ceiling_is_refused():
+    with pytest.raises(ValueError, match="task_seconds=5 exceeds max_task_seconds=4"):
+        MeshConfig(task_seconds=5, max_task_seconds=4)

@@ -74,7 +74,8 @@ def test_task_fills_the_link_time_unless_its_size_is_set(run_loom, initialized_r
     assert run_loom("init sized.toml ada/member.json --output-directory sized").exit_status == 0
     genesis = read_json(Path("sized/genesis.json"), Genesis)
     token_count = genesis.config.training.get_task_token_count(genesis.config.model)
-    assert token_count / genesis.plan.roofline_epoch_seconds == pytest.approx(expected_speed, rel=0.02)
+    assert token_count / (2 * genesis.plan.roofline_epoch_seconds) == pytest.approx(expected_speed, rel=0.02)
+    assert bool(genesis.config.mesh.max_task_seconds) == (not settings)
     assert run_loom("plan sized.toml --node-count 1") == run_loom("plan sized/genesis.json")
 
 

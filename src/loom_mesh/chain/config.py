@@ -45,6 +45,13 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     final_epoch: Annotated[int, Meta(gt=0, lt=2**31)] | None = None
     # If set, each group's task size follows its members' speeds, so that enough of them finish in this time.
     task_seconds: TaskSeconds | None = None
+    # If set, `task_seconds` is only the first guess, and tasks then last as long as an epoch needs, up to this time.
+    max_task_seconds: TaskSeconds | None = None
+
+    def __post_init__(self) -> None:
+        task_seconds, max_task_seconds = self.task_seconds, self.max_task_seconds
+        if task_seconds and max_task_seconds and task_seconds > max_task_seconds:
+            raise ValueError(f"{task_seconds=} exceeds {max_task_seconds=}")
 
 
 class RunConfig(Struct, frozen=True, forbid_unknown_fields=True):

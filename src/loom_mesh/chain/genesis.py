@@ -75,6 +75,7 @@ def create_default_inheritance(config: RunConfig, admission_key: bytes) -> Inher
         config.training.get_sequence_count(),
         final_epoch=config.mesh.final_epoch or 0,
         task_seconds=config.mesh.task_seconds or 0.0,
+        max_task_seconds=config.mesh.max_task_seconds or 0.0,
     )
     return InheritedState(Authority(admission_key, (admission_key,), 1), (controls,))
 

@@ -35,6 +35,7 @@ from loom_mesh.chain.records import (
     RemoveKey,
     RevokeInvitation,
     Steering,
+    TaskDeclaration,
     Upgrade,
     Verdict,
 )
@@ -60,6 +61,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Forgery: 2,
     Steering: 1,
     PaceDeclaration: 1,
+    TaskDeclaration: 1,
 }
 
 
@@ -145,6 +147,8 @@ class StateEditor:
             case PaceDeclaration():
                 self._state = replace(self._state, pace_declarations=append_declaration(self._state, operation))
                 return True
+            case TaskDeclaration():
+                return True  # Its effect depends on the whole block; see `advance_task_feedback`.
 
     def _activate_change(self, change: Change) -> None:
         match change:

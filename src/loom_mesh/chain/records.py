@@ -345,6 +345,14 @@ class PaceDeclaration(Record, frozen=True, tag=40):
     milliseconds: Annotated[int, Meta(gt=0, le=MAX_PACE_MILLISECONDS)]
 
 
+class TaskDeclaration(Record, frozen=True, tag=41):
+    """The measurements of the leader that selects the body; see `chain.task_sizes`."""
+
+    milliseconds: Annotated[int, Meta(ge=0, le=MAX_PACE_MILLISECONDS)]  # How long a task should last.
+    is_late: bool  # The leader's group delays the epochs.
+
+
+Declaration: TypeAlias = PaceDeclaration | TaskDeclaration  # Unsigned, so only a body's author can add one.
 QuorumOperation: TypeAlias = Presence | Departure | Attendance | Absence  # They keep a quorum of the registry running.
 Operation: TypeAlias = (
     QuorumOperation
@@ -356,7 +364,7 @@ Operation: TypeAlias = (
     | Verdict
     | Forgery
     | Steering
-    | PaceDeclaration
+    | Declaration
 )
 Body: TypeAlias = tuple[Operation, ...]
 

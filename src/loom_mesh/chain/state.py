@@ -85,6 +85,15 @@ class TrainingControls(Record, frozen=True):
     data: DataConfig | None = None  # By default that of the genesis.
     adoption: AdoptWeights | None = None  # The latest.
     adoption_epoch: int = 0  # The block that performs `adoption`.
+    max_task_seconds: float = 0.0  # If positive, the task duration follows the epoch from `task_seconds` up to this.
+
+
+class TaskFeedback(Record, frozen=True):
+    """What the blocks have corrected in the task sizes; see `chain.task_sizes`."""
+
+    milliseconds: int = 0  # The task duration; 0 before the first declaration.
+    era_start_epoch: int = 0
+    percents: dict[int, int] = msgspec.field(default_factory=dict)  # By group of that era, if below 100.
 
 
 class Roster(NamedTuple):
@@ -131,6 +140,7 @@ class Assignment(Record, frozen=True, dict=True):
     settings: EpochSettings
     mergers: tuple[int, ...]  # The group of each merge in the era's topology.
     first_sequence_index: int  # The number of sequences in all earlier tasks.
+    task_seconds: float  # The planned duration of its tasks; 0 if their size is fixed.
 
     @property
     def has_task(self) -> bool:
@@ -316,6 +326,7 @@ class ChainState(Record, frozen=True, dict=True):
     is_finished: bool = False  # No further block follows.
     upgrade: Upgrade | None = None  # The one that has ended the run, which a successor continues.
     pace_declarations: tuple[int, ...] = ()  # In milliseconds, the latest last.
+    task_feedback: TaskFeedback = msgspec.field(default_factory=TaskFeedback)
     open_tasks: tuple[OpenTasks, ...] = ()
     proved_tasks: tuple[tuple[bytes, int], ...] = ()  # Key hash and epoch of those that the latest block has credited.
     tree_seeds: tuple[bytes, ...] = ()  # See `chain.tree_keys`.

@@ -134,5 +134,6 @@ def add_restore_point(state: ChainState, block: Block) -> tuple[tuple[int, bytes
 
 
 def change_controls(controls: TrainingControls, change: ChangeTraining) -> TrainingControls:
-    controls = replace(controls, task_seconds=0.0) if change.sequence_count else controls
+    is_sized = change.sequence_count or change.task_seconds
+    controls = replace(controls, task_seconds=0.0, max_task_seconds=0.0) if is_sized else controls
     return replace(controls, **{name: value for name, value in asdict(change).items() if value is not None})

@@ -51,6 +51,7 @@ from loom_mesh.chain.state import (
     Roster,
 )
 from loom_mesh.chain.steering import add_restore_point, has_training_ended
+from loom_mesh.chain.task_sizes import advance_task_feedback
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.tree_keys import advance_tree_seeds
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
@@ -225,6 +226,7 @@ class ChainRules:
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             omitting_leaders=record_omissions(parent, block.view, merged_groups),
             merger_miss_counts=count_merger_misses(parent, content.manifest),
+            task_feedback=advance_task_feedback(state, content, merged_groups),
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
         )

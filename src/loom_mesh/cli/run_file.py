@@ -4,10 +4,11 @@ from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.task_sizes import follow_epoch_duration
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.cli.files import convert_document, parse_toml
 from loom_mesh.learning.model_config import ModelConfig
@@ -53,13 +54,15 @@ def read_run_config(
     stated_names, derived = sorted(settings.keys() & {"local_step_count", "sequence_count"}), {}
     tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
     if not stated_names:
-        task_seconds = config.mesh.task_seconds or create_plan(config, planned_count).roofline_epoch_seconds
-        token_count = tokens_per_second * task_seconds
-        if not node_tokens_per_second:  # Measured speeds correct the estimate.
-            config = replace(config, mesh=replace(config.mesh, task_seconds=task_seconds))
+        following = follow_epoch_duration(config, create_plan(config, planned_count))
+        token_count = tokens_per_second * (following.mesh.task_seconds or 0)
+        if not node_tokens_per_second or config.mesh.max_task_seconds:  # Measurements correct the estimates.
+            config = following
         derived["sequence_count"] = max(1, int(token_count / config.model.sequence_length))
     elif node_tokens_per_second:
         raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.{stated_names[0]}; remove one")
+    elif config.mesh.max_task_seconds:
+        config = follow_epoch_duration(config, create_plan(config, planned_count))
     return convert_document(asdict(config) | {"training": derived | settings}, RunConfig, path)
 
 

@@ -18,11 +18,11 @@ from loom_mesh.chain.records import (
     Aggregate,
     Attendance,
     Body,
+    Declaration,
     Departure,
     Join,
     LateProof,
     Operation,
-    PaceDeclaration,
     Presence,
     Receipt,
     Steering,
@@ -163,7 +163,7 @@ class OperationPool:
         """Among operations of equal priority, such as Joins, the earliest sender then has no advantage."""
         self._operations = dict(generator.sample(list(self._operations.items()), len(self._operations)))
 
-    def select_body(self, rules: ChainRules, state: ChainState, declarations: Sequence[PaceDeclaration] = ()) -> Body:
+    def select_body(self, rules: ChainRules, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
         """Return the operations that apply to `state`, as far as they fit a body.
 
         A sender is ignored after its first invalid signature. A limit on all of them would let hostile nodes empty it.
@@ -190,7 +190,7 @@ class OperationPool:
             return check_operation(departure, functools.partial(verify_departure, verifier, state, departure))
 
         departures = (item for item in senders if isinstance(item, Departure))
-        others = (item for item in senders if not isinstance(item, Departure | PaceDeclaration))
+        others = (item for item in senders if not isinstance(item, Departure | Declaration))
         candidates = [*merge_departures(rules, state, departures, check_departure), *others]
         for operation in (*declarations, *sort_by_priority(state, candidates)):
             # Each repetition of a Presence is valid after the previous one.

@@ -123,8 +123,9 @@ def replace_config(inheritance: Inheritance, config: RunConfig, is_end_requested
     old_config, state = inheritance.config, inheritance.state
     old, new = (create_default_inheritance(item, b"").controls[0] for item in (old_config, config))
     changes: dict[str, object] = {}
-    if (new.sequence_count, new.task_seconds) != (old.sequence_count, old.task_seconds):
-        changes |= {"sequence_count": new.sequence_count, "task_seconds": new.task_seconds}
+    size_names = ("sequence_count", "task_seconds", "max_task_seconds")
+    if any(getattr(new, name) != getattr(old, name) for name in size_names):
+        changes |= {name: getattr(new, name) for name in size_names}
     if config.training.learning_rate_scale != old_config.training.learning_rate_scale:
         changes["learning_rate_scale"] = 1.0
     if not has_same_content(config.data, old_config.data):

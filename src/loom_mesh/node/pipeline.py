@@ -7,7 +7,7 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import BlockContent
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.consensus.effects import SubmitOperation, ViewEntered, WriteVoteLog
-from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStarted
+from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStarted, TaskAttested
 from loom_mesh.membership.machine import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
@@ -27,6 +27,7 @@ class Pipeline:
         self._exchange, self._membership, self._timers = services.exchange, services.membership, Timers(services.outbox)
         effects = services.effects
         effects.subscribe(TaskFinished, self._submit_result)
+        effects.subscribe(TaskAttested, self._record_attestation)
         effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
         effects.subscribe(BodyDue, self._provide_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
@@ -47,6 +48,9 @@ class Pipeline:
         self._services.reporter.record_task(task.epoch, task.update if task.is_signable else None)
         if task.is_signable:
             self._exchange.submit_update(task.epoch, task.group, task.update)
+
+    def _record_attestation(self, effect: TaskAttested) -> None:
+        self._membership.task_meter.record_attestation(effect.epoch, self._services.outbox.time())
 
     def _submit_operations(self) -> None:
         services = self._services

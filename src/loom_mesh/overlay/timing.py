@@ -46,6 +46,7 @@ class Timing:
     spread_seconds: float = 0.0  # How much later than this node a quorum may hold and apply the same delta.
     min_epoch_seconds: float = 0.0  # An estimate that neither this machine, nor one peer, nor an outage can inflate.
     is_measured: bool = False  # The epoch durations rest on this node's own samples.
+    apply_seconds: float = 0.0  # The usual time for a delta on this machine.
 
     def estimate_transfer_seconds(self, byte_count: int) -> float:
         return self.hop_seconds + byte_count / self.uplink_bytes_per_second
@@ -135,6 +136,7 @@ class TimingEstimator:
             spread_seconds=spread_seconds + statistics.median(self._apply_samples or [0]),
             min_epoch_seconds=min_seconds,
             is_measured=len(samples) >= MIN_SAMPLE_COUNT,
+            apply_seconds=statistics.median(self._apply_samples or [0]),
         )
 
     def _estimate_hop_seconds(self) -> float:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Member, create_member
 from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.task_sizes import follow_epoch_duration
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.interface import Address
@@ -24,7 +25,6 @@ from loom_mesh.testbed.emulation.routing import AddressAllocator, Addressing, Ad
 from loom_mesh.testbed.scenario import Scenario
 
 FIRST_HOST = "10.0.0.1"  # These addresses never appear on a network outside the test bed.
-TASKS_PER_NOMINAL_EPOCH = 4
 MIN_STALL_TIMEOUT_SECONDS = 120.0
 STALL_TIMEOUT_EPOCHS = 10  # Nominal epoch durations, or tasks if those are longer.
 
@@ -42,13 +42,17 @@ def create_run_config(scenario: Scenario) -> RunConfig:
     """Return the settings of the genesis: with compressed link rates, and a task that suits the emulated speed."""
     config = RunConfig(**{name: getattr(scenario, name) for name in RunConfig.__struct_fields__})
     plan, training = create_plan(config, scenario.node_count), config.training
-    if (tokens_per_second := scenario.cpu.tokens_per_second) and not training.sequence_count:
-        task_seconds = scenario.cpu.task_seconds or plan.nominal_epoch_seconds / TASKS_PER_NOMINAL_EPOCH
+    is_derived = scenario.cpu.tokens_per_second and not training.sequence_count
+    if config.mesh.max_task_seconds or (is_derived and not scenario.cpu.task_seconds):
+        config = follow_epoch_duration(config, plan)
+    if is_derived and (tokens_per_second := scenario.cpu.tokens_per_second):
+        task_seconds = scenario.cpu.task_seconds or config.mesh.task_seconds or 0
         sequence_count = tokens_per_second * task_seconds / config.model.sequence_length
         training = replace(training, sequence_count=max(1, round(sequence_count)))
     uplink = 8 * plan.uplink_bytes_per_second * scenario.time_compression
     mesh = replace(config.mesh, uplink_bits_per_second=uplink, final_epoch=scenario.duration_epochs)
-    mesh = replace(mesh, task_seconds=mesh.task_seconds and mesh.task_seconds / scenario.time_compression)
+    durations = {"task_seconds": mesh.task_seconds, "max_task_seconds": mesh.max_task_seconds}
+    mesh = replace(mesh, **{name: value and value / scenario.time_compression for name, value in durations.items()})
     return replace(config, mesh=mesh, training=training)
 
 
@@ -184,6 +188,9 @@ class HostTable:
             mtu_bytes=network.mtu_bytes if slot in self._small_mtu_slots else MTU_BYTES,
             is_flooding=adversary is not None and is_flooding(adversary),
         )
-        slowdown, mean_speed = self._draw_slowdown(slot), scenario.mesh.task_seconds and scenario.cpu.tokens_per_second
+        slowdown, mean_speed = (
+            self._draw_slowdown(slot),
+            self.run_config.mesh.task_seconds and scenario.cpu.tokens_per_second,
+        )
         speed = math.ceil((mean_speed or 0) * scenario.time_compression / slowdown)
         return HostProfile(link, slowdown, adversary, slot in self._unforwarded_slots, speed)

@@ -68,7 +68,7 @@ class NetworkConfig(Table, frozen=True):
 
 class CpuConfig(Table, frozen=True):
     tokens_per_second: PositiveFloat | None = None  # The emulated mean speed. It sizes the task.
-    task_seconds: PositiveFloat | None = None  # At that speed. By default a quarter of the nominal epoch duration.
+    task_seconds: PositiveFloat | None = None  # Fixes the task size. By default it follows the epoch and the speeds.
     slowdown_sigma: Sigma = 0.0  # Without `tokens_per_second`, a slowdown below 1 gives the machine's speed.
     max_slowdown: Annotated[float, Meta(ge=1, le=1000)] = 10.0
     # The nodes of a machine compute each checkpoint, update and signature check once, saving 60% of CPU. It is

@@ -8,10 +8,11 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.cli.main import main
 from loom_mesh.testbed.hosts import HostTable
-from loom_mesh.testbed.scenario import Scenario
+from loom_mesh.testbed.scenario import CpuConfig, Scenario
 from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
@@ -27,6 +28,7 @@ duration_epochs = 30
 model = {width = 32, hidden_width = 64, layer_count = 2, head_count = 2, sequence_length = 32}
 mesh = {traffic_fraction = 1.0, uplink_bits_per_second = 20_000, payload_bytes = 3000}
 cpu.tokens_per_second = 100
+cpu.task_seconds = 14.72
 """
 
 
@@ -39,9 +41,28 @@ def create_simulation(*lines):
 
 
 def test_speed_sizes_the_task_and_compression_only_shortens_it():
-    tables = [HostTable(parse_scenario("cpu.task_seconds = 12.8", f"time_compression = {factor}")) for factor in (1, 4)]
-    assert {table.run_config.training.get_task_token_count(table.run_config.model) for table in tables} == {1280}
-    assert [table.task_seconds for table in tables] == [12.8, 3.2]
+    tables = [HostTable(parse_scenario(f"time_compression = {factor}")) for factor in (1, 4)]
+    assert {table.run_config.training.get_task_token_count(table.run_config.model) for table in tables} == {1472}
+    assert [table.task_seconds for table in tables] == [14.72, 3.68]
+
+
+def measure_last_epochs(cpu, epoch_count, **mesh_settings):
+    """Return the mean duration of the last ten epochs, and their merged tokens per group and second."""
+    scenario = replace(parse_scenario(), cpu=cpu, duration_epochs=epoch_count)
+    simulation = Simulation(convert_scenario(replace(scenario, mesh=replace(scenario.mesh, **mesh_settings))))
+    assert simulation.run_to_epoch(epoch_count)
+    first, last = simulation.monitor.chain[epoch_count - 10], simulation.monitor.chain[epoch_count]
+    token_count, seconds = last.state.merged_token_count - first.state.merged_token_count, last.time - first.time
+    return seconds / 10, token_count / last.state.recent[-1].assignment.era.group_count / seconds
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first_seconds", [0.7, 8])
+def test_tasks_fill_the_epochs_without_lengthening_them(first_seconds):
+    network_seconds, _ = measure_last_epochs(CpuConfig(tokens_per_second=1000, task_seconds=0.1), 15)
+    cpu = CpuConfig(tokens_per_second=1000)
+    seconds, tokens_per_second = measure_last_epochs(cpu, 55, task_seconds=first_seconds, max_task_seconds=60)
+    assert tokens_per_second > 850 and seconds < 1.25 * network_seconds
 
 
 def test_victims_are_chosen_by_role_or_index():

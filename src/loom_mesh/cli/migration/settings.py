@@ -21,6 +21,8 @@ from loom_mesh.migration.successor import derive_successor, has_same_content, re
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.archive import decode_value
 
+TASK_SIZE_NAMES = ("node_tokens_per_second", "local_step_count", "sequence_count", "task_seconds", "max_task_seconds")
+
 
 def derive_genesis(
     source: DataDirectory, inheritance: Inheritance, arguments: argparse.Namespace, replaced: Inheritance | None
@@ -81,7 +83,8 @@ def _read_config(path: Path, old: RunConfig, member_count: int, data_location: D
         check_same_tokenizer(config.data, old, data_location)
     config = replace(config, data=data)
     stated_names = {*document, *document.get("training", ()), *document.get("mesh", ())}
-    if stated_names.isdisjoint({"node_tokens_per_second", "local_step_count", "sequence_count", "task_seconds"}):
+    if stated_names.isdisjoint(TASK_SIZE_NAMES):
         training = replace(config.training, sequence_count=old.training.get_sequence_count())
-        config = replace(config, training=training, mesh=replace(config.mesh, task_seconds=old.mesh.task_seconds))
+        mesh = replace(config.mesh, task_seconds=old.mesh.task_seconds, max_task_seconds=old.mesh.max_task_seconds)
+        config = replace(config, training=training, mesh=mesh)
     return config
