@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import math
+import threading
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -17,7 +18,7 @@ from loom_mesh.api.http_client import fetch_json, stream_response
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.api.metrics import format_metrics
 from loom_mesh.api.monitor import Monitor, limit_time_share
-from loom_mesh.api.status import NodeStatus, TrainingStatus
+from loom_mesh.api.status import NodeStatus, TrainingStatus, describe_loss
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount
 from loom_mesh.cli.main import main
@@ -412,3 +413,33 @@ def test_suspended_node_asks_its_peers_for_the_losses_that_it_missed(create_stor
             return list(alarms)
 
     assert asyncio.run(wait_for_alarm()) == ["divergence"]
+
+
+def test_estimate_keeps_the_loss_recent_while_an_evaluation_is_overdue(create_stored_chain, monkeypatch):
+    chain, may_finish = create_stored_chain(), threading.Event()
+    probe_count = monitor.PROBE_TOKEN_COUNT // chain.genesis.config.model.sequence_length
+    monkeypatch.setattr(monitor, "PROBE_INTERVAL_EPOCHS", 1)
+
+    def compute_loss(weights, sequence_count):
+        loss = 4.0 if weights is chain.tips[0].checkpoint else 3.75
+        if sequence_count == probe_count:
+            return loss + 0.125  # The error of the small sample.
+        assert may_finish.wait(60)
+        return loss
+
+    async def wait_for_description(follower, expected):
+        async with asyncio.timeout(30):
+            while describe_loss(follower.get_status().training) != expected:
+                await asyncio.sleep(0.01)
+
+    async def follow_chain():
+        async with Monitor(chain, chain.learner).follow_tip(1) as follower:
+            await asyncio.sleep(0.2)  # The evaluation of epoch 0 starts, and blocks.
+            chain.append_epoch()
+            await wait_for_description(follower, "about 3.88 at epoch 1")
+            may_finish.set()
+            await wait_for_description(follower, "about 3.75 at epoch 1 (4.000 at epoch 0)")
+
+    monkeypatch.setattr(chain.learner, "get_weights", lambda checkpoint: checkpoint)
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", compute_loss)
+    asyncio.run(follow_chain())

@@ -68,6 +68,7 @@ class Monitor:
         self.node, self.learner, self._survey_losses = node, learner, survey_losses
         self._config = node.archive.rules.genesis.config
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="evaluation")
+        self._probe_executor = ThreadPoolExecutor(1, thread_name_prefix="probe")  # An evaluation can last many epochs.
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
         self._merged_counts: dict[int, int] = {}  # By recent epoch.
@@ -75,6 +76,8 @@ class Monitor:
         self._baseline = read_baseline(node.archive)
         self._missed_epochs = asyncio.Event()
         self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
+        self._latest_probe: LossPoint | None = None
+        self._probe_offset = 0.0  # The loss minus the probe's, at the latest epoch that has both.
         self._first_curve_epoch = 0  # A node that joined or resumed from a snapshot lacks earlier checkpoints.
         self._awaits_history = False  # When the curve was last polled.
         self._error: str | None = None
@@ -90,7 +93,8 @@ class Monitor:
         finally:
             for task in filter(None, [sampling_task, self._curve_task]):
                 task.cancel()
-            self._executor.shutdown(wait=False, cancel_futures=True)
+            for executor in (self._executor, self._probe_executor):
+                executor.shutdown(wait=False, cancel_futures=True)
             await asyncio.wait([sampling_task])
 
     def _count_merged_groups(self, merged: MergedEpoch) -> int:
@@ -135,6 +139,9 @@ class Monitor:
             alarms=alarms,
             first_loss_epoch=baseline.first_epoch if baseline else None,
         )
+        if (probe := self._latest_probe) and probe.epoch > (loss_epoch or 0) and probe.loss < MAX_REPORTED_LOSS:
+            estimate = max(0.0, probe.loss + self._probe_offset)
+            training = replace(training, estimated_loss=estimate, estimated_loss_epoch=probe.epoch)
         if len(self._samples) > 1 and status.phase not in ("finished", "banned", "syncing"):
             first = self._samples[0]
             elapsed_seconds = time.monotonic() - first.time
@@ -223,7 +230,9 @@ class Monitor:
 
     async def _probe_divergence(self, tip: Tip) -> None:
         """The time share must not delay an alarm, so a rise of the loss on a few tokens overrides it once."""
-        loss = await self._compute_loss(tip, PROBE_TOKEN_COUNT) or self._lowest_probe_loss
+        if (loss := await self._compute_loss(tip, PROBE_TOKEN_COUNT)) is None:
+            return
+        self._latest_probe = LossPoint(tip.state.epoch, loss)
         has_risen = loss > DIVERGENCE_RATIO * self._lowest_probe_loss
         self._lowest_probe_loss = loss if has_risen else min(loss, self._lowest_probe_loss)
         if has_risen:
@@ -232,7 +241,13 @@ class Monitor:
     async def _evaluate_within_time_share(self) -> None:
         # The first evaluation includes the compilation of kernels.
         async with limit_time_share(MAX_EVALUATION_TIME_SHARE if self._losses else 1):
-            await self._evaluate_tip(self.node.tip)
+            await self._evaluate_with_probe(self.node.tip)
+
+    async def _evaluate_with_probe(self, tip: Tip) -> None:
+        """The probe's tokens are always the same, so most of its error is a constant."""
+        loss = await self._evaluate_tip(tip)
+        if loss and self._latest_probe and (probe_loss := await self._compute_loss(tip, PROBE_TOKEN_COUNT)):
+            self._probe_offset = loss - probe_loss if max(loss, probe_loss) < MAX_REPORTED_LOSS else 0.0
 
     def _list_missing_epochs(self) -> list[int]:
         latest_epoch = self.node.tip.state.epoch
@@ -267,7 +282,8 @@ class Monitor:
                 return self.learner.compute_validation_loss(weights, min(sequence_count, MAX_VALIDATION_SEQUENCE_COUNT))
 
         try:
-            loss = await asyncio.get_running_loop().run_in_executor(self._executor, compute_loss)
+            executor = self._probe_executor if token_count == PROBE_TOKEN_COUNT else self._executor
+            loss = await asyncio.get_running_loop().run_in_executor(executor, compute_loss)
         except (ValueError, OSError) as error:  # The data mirror is unreachable or corrupt.
             self._error = str(error)
             return None
@@ -298,12 +314,13 @@ class Monitor:
         with contextlib.suppress(OSError):  # The node reports a failing disk itself.
             await asyncio.get_running_loop().run_in_executor(self._executor, write_values, {BASELINE_KEY: baseline})
 
-    async def _evaluate_tip(self, tip: Tip) -> None:
+    async def _evaluate_tip(self, tip: Tip) -> float | None:
         if (loss := await self._compute_loss(tip, VALIDATION_TOKEN_COUNT)) is None:
-            return
+            return None
         await self._update_baseline(tip, loss)
         self._losses[tip.state.epoch] = loss
         latest_epoch = max(self._losses)
         stride = select_loss_epochs(latest_epoch).step
         first_epochs = {epoch // stride: epoch for epoch in sorted(self._losses, reverse=True)}
         self._losses = {epoch: self._losses[epoch] for epoch in (latest_epoch, *first_epochs.values())}
+        return loss

@@ -7,7 +7,7 @@ from msgspec import Struct, field
 from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.overlay.progress import OVERDUE_EPOCHS
 
-Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned"]
+Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned", "observing"]
 Alarm = Literal["divergence", "no_merges"]
 
 DATA_ADVICE = "the node retries, and --training-data can name another copy"
@@ -27,6 +27,9 @@ class TrainingStatus(Struct, frozen=True):
     merged_share: float | None = None  # Of the updates of the latest epochs.
     remaining_seconds: float | None = None
     alarms: dict[Alarm, str] = {}
+    # From a small sample, while the evaluation of `loss` is overdue on this machine. Its epoch is after `loss_epoch`.
+    estimated_loss: float | None = None
+    estimated_loss_epoch: int | None = None
     first_loss_epoch: int | None = (
         None  # Of the first evaluation by this node or its peers. Earlier losses are unknown.
     )
@@ -75,9 +78,19 @@ class NodeStatus(Struct, frozen=True):
     is_leaving: bool = False
     is_window_extended: bool = False  # `epoch_traffic_bytes` covers more than one epoch's time, so the cap is higher.
     upgrade_notice: str | None = None  # The staged release, and the one that an upgrade of the run needs.
+    is_observer: bool = False  # It has no key, so the fields on votes, traffic and credit are 0.
+    source_warnings: tuple[str, ...] = ()  # An observer's sources that fail, or that have shown a fork.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)
+
+
+def describe_loss(training: TrainingStatus) -> str | None:
+    measured = None if training.loss is None else f"{training.loss:.3f} at epoch {training.loss_epoch}"
+    if training.estimated_loss is None:
+        return measured
+    estimate = f"about {training.estimated_loss:.2f} at epoch {training.estimated_loss_epoch}"
+    return f"{estimate} ({measured})" if measured else estimate
 
 
 def describe_activity(status: NodeStatus) -> str:
@@ -89,6 +102,10 @@ def describe_activity(status: NodeStatus) -> str:
     match status.phase:
         case "banned":
             return "banned, so it can neither train nor vote; stop it and ask the run's operator"
+        case "observing":
+            return "observing, without a vote or a task"
+        case "syncing" if status.is_observer and status.sync_target_epoch <= status.finalized_epoch:
+            return "waiting for a source to confirm the latest epoch"
         case "finished" if status.lacks_history:
             return "finished, but still lacks old epochs; keep the nodes that hold them running"
         case "finished":

@@ -7,7 +7,7 @@ import json
 import msgspec
 
 from loom_mesh.api.http_client import ApiError, fetch_json
-from loom_mesh.api.status import DATA_ADVICE, NodeStatus, TrainingStatus
+from loom_mesh.api.status import DATA_ADVICE, NodeStatus, TrainingStatus, describe_loss
 from loom_mesh.cli.formatting import format_bytes, format_duration, print_fields
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.network.interface import NetworkStatus
@@ -69,7 +69,7 @@ def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
     return [
         *[("AUDIT ALARM", dropped_text)] * (status.dropped_audit_count > 0),
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
-        *(("Warning", warning) for warning in status.network.warnings),
+        *(("Warning", warning) for warning in (*status.network.warnings, *status.source_warnings)),
         *(("ALARM", text) for text in status.training.alarms.values()),
         *([("Data", f"{status.data_error}; {DATA_ADVICE}")] if status.data_error else []),
         *([("Upgrade", status.upgrade_notice)] if status.upgrade_notice else []),
@@ -79,8 +79,8 @@ def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
 def list_training_fields(training: TrainingStatus) -> list[tuple[str, str]]:
     rate = "" if training.tokens_per_second is None else f", {training.tokens_per_second:,.0f} per second"
     fields = [("Tokens", f"{training.token_count:,}{rate}")]
-    if training.loss is not None:
-        fields.insert(0, ("Loss", f"{training.loss:.3f} at epoch {training.loss_epoch}"))
+    if loss := describe_loss(training):
+        fields.insert(0, ("Loss", loss))
     if training.merged_share is not None:
         fields.append(("Merged", f"{training.merged_share:.0%} of the recent updates"))
     if training.remaining_seconds is not None:
@@ -120,7 +120,9 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
     traffic, cap = status.epoch_traffic_bytes, status.traffic_cap_bytes
     cap_text = f"of {format_bytes(cap)} in this epoch ({traffic / max(1, cap):.0%})"
     votes = f"{status.votes_held} held" if status.votes_held else "count unknown to this node"
-    return [
+    history = f"this node still fetches {'' if status.is_observer else 'its share of '}the old epochs"
+    member_labels = ("Votes", "Leader", "Network", "Traffic", "Credited updates") if status.is_observer else ()
+    fields: list[tuple[str, object]] = [
         *list_alerts(status),
         ("Node", f"{status.name} ({registration})"),
         ("Run id", status.run_id),
@@ -131,7 +133,7 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         *([("Divergence", f"unknown before epoch {epoch}")] if (epoch := status.training.first_loss_epoch) else []),
         ("Votes", f"{votes}, {status.votes_needed} needed, {status.registry_size} nodes registered"),
         ("Leader", f"node {status.leader_id} in view {status.view}"),
-        *[("History", "this node still fetches its share of the old epochs")] * status.lacks_history,
+        *[("History", history)] * status.lacks_history,
         ("Network", describe_reachability(status.network)),
         ("Stall", f"for {idle_time}: {status.stall_reason}" if status.stall_reason else "none"),
         ("Traffic", f"{format_bytes(traffic)} {'since the latest epoch' if status.is_window_extended else cap_text}"),
@@ -139,3 +141,4 @@ def list_status_fields(status: NodeStatus) -> list[tuple[str, object]]:
         *(("Not credited", text) for text in list_refusal_ranges(status.credit_refusals)[-MAX_REFUSAL_LINE_COUNT:]),
         *(("Credit unknown", text) for text in list_unknown_credit(status)[-MAX_REFUSAL_LINE_COUNT:]),
     ]
+    return [(label, value) for label, value in fields if label not in member_labels]

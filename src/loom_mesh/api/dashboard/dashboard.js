@@ -44,6 +44,11 @@ const createWeightsLink = ({ epoch }) =>
     "weights",
   );
 
+function describeLoss({ loss, loss_epoch: epoch, estimated_loss: estimate, estimated_loss_epoch: estimateEpoch }) {
+  if (estimate !== null) return [`Validation loss at epoch ${estimateEpoch}`, `about ${estimate.toFixed(2)}`];
+  return loss === null ? ["Validation loss", "–"] : [`Validation loss at epoch ${epoch}`, loss.toFixed(3)];
+}
+
 function renderStatus(status, overview) {
   const { training } = status;
   setContent("run-name", overview.run_name);
@@ -55,7 +60,7 @@ function renderStatus(status, overview) {
     ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
     ...(status.dropped_audit_count ? [`Audit alarm: ${status.dropped_audit_count} sampled audits were never replayed.`] : []),
     ...Object.values(training.alarms).map((text) => `Alarm: ${text}.`),
-    ...status.network.warnings.map((text) => `Warning: ${text}.`),
+    ...[...status.network.warnings, ...status.source_warnings].map((text) => `Warning: ${text}.`),
     status.stall_reason && `Stalled for ${Math.round(status.seconds_since_finalization)} s: ${status.stall_reason}.`,
     status.data_error && `Training waits for its data, and retries by itself: ${status.data_error}`,
     status.upgrade_notice && `Upgrade: ${status.upgrade_notice}.`,
@@ -63,18 +68,19 @@ function renderStatus(status, overview) {
   setContent("alerts", ...alerts.filter(Boolean).map((text) => createElement("li", { class: "alert" }, text)));
   const summary = [
     ["Finalized epoch", status.finalized_epoch + (overview.final_epoch ? ` (${overview.trained_epoch_count} of ${overview.final_epoch} trained)` : "")],
-    ["Validation loss", formatOptional(training.loss, (loss) => loss.toFixed(3))],
+    describeLoss(training),
     ["Updates merged recently", formatOptional(training.merged_share, formatShare)],
-    ["Updates credited to this node", status.credit],
+    !status.is_observer && ["Updates credited to this node", status.credit],
     ["Tokens trained", formatCount(training.token_count)],
     ["Tokens per second", formatOptional(training.tokens_per_second, formatCount)],
     ["Expected end", formatOptional(training.remaining_seconds, formatEndTime)],
     // Only the aggregators of a phase see its votes.
-    ["Votes held / needed", `${status.votes_held || "unknown"} / ${status.votes_needed}`],
+    !status.is_observer && ["Votes held / needed", `${status.votes_held || "unknown"} / ${status.votes_needed}`],
   ];
   const createItem = ([term, value]) =>
     createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value));
-  setContent("summary", ...summary.map(createItem));
+  setContent("summary", ...summary.filter(Boolean).map(createItem));
+  getElement("member-section").style.display = status.is_observer ? "none" : "";
   getElement("traffic-meter").value = status.epoch_traffic_bytes / status.traffic_cap_bytes;
   getElement("traffic-meter").style.display = status.is_window_extended ? "none" : "";
   setRows("traffic", [
@@ -135,7 +141,7 @@ function renderOverview({ checkpoints, membership, era, audits, banned, leaderbo
   const describeBan = (node) => (node.public_key ? `${OFFENCES[node.offence]}, epoch ${node.ban_epoch}` : "unknown");
   setRows("bans", banned.map((node) => [createNodeLabel(node), describeBan(node)]));
   setRows("leaderboard", leaderboard.map((node) => [
-    createNodeLabel(node, node.public_key === status.public_key ? " (this node)" : ""),
+    createNodeLabel(node, node.public_key && node.public_key === status.public_key ? " (this node)" : ""),
     node.rank,
     node.credit,
   ]));
