@@ -1,6 +1,7 @@
 """Size-bounded GET requests to a node that may be hostile. Redirects are not followed."""
 
 import contextlib
+import functools
 import http.client
 import logging
 import threading
@@ -11,7 +12,8 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
-from loom_mesh.learning.data.http_deadline import StrictResponse
+from loom_mesh.learning.data.file_store import MIN_HTTP_BYTES_PER_SECOND
+from loom_mesh.learning.data.http_deadline import DeadlineResponse
 from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
 
 logger = logging.getLogger(__name__)
@@ -44,12 +46,17 @@ _ERROR_TYPES: dict[int, type[ApiError]] = {
 }
 
 
-def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
-    """`timeout_seconds` limits each socket operation, and the time for which the request is repeated to a busy node."""
+def stream_response(
+    url: str, path: str, max_bytes: int, timeout_seconds: float, min_bytes_per_second: float = MIN_HTTP_BYTES_PER_SECOND
+) -> Iterator[bytes]:
+    """`timeout_seconds` limits each socket operation, and the time for which the request is repeated to a busy node.
+
+    Beyond that time, a response must average `min_bytes_per_second`.
+    """
     deadline, warning_time = time.monotonic() + timeout_seconds, time.monotonic() + _WARNING_INTERVAL_SECONDS
     while True:
         try:
-            yield from _send_request(url, path, max_bytes, timeout_seconds)
+            yield from _send_request(url, path, max_bytes, timeout_seconds, min_bytes_per_second)
             return
         except NodeBusyError as error:
             if time.monotonic() + _RETRY_INTERVAL_SECONDS > deadline:
@@ -70,23 +77,29 @@ def _wait_for_response(connection: http.client.HTTPConnection, url: str) -> http
         timer.cancel()
 
 
-def _send_request(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
+def _send_request(
+    url: str, path: str, max_bytes: int, timeout_seconds: float, min_bytes_per_second: float
+) -> Iterator[bytes]:
     headers, parts, url = create_authorization_headers(url), urlsplit(url), redact_url(url)
     if not is_url(url) or not parts.hostname:
         raise ValueError(f"{url=} is invalid; expected http://HOST:PORT")
     connection_type = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
     port, error_type = parts.port or connection_type.default_port, ApiError
+    deadline, byte_count = time.monotonic() + timeout_seconds, 0
+
+    def is_overdue() -> bool:
+        return time.monotonic() > deadline + byte_count / min_bytes_per_second
+
     try:
         with contextlib.closing(connection_type(parts.hostname, port, timeout=timeout_seconds)) as connection:
-            connection.response_class = StrictResponse
+            connection.response_class = functools.partial(DeadlineResponse, is_overdue=is_overdue)  # type: ignore[assignment]
             connection.request("GET", quote(parts.path.rstrip("/"), safe="/%") + path, headers=headers)
             with _wait_for_response(connection, url.rstrip("/") + path) as response:
                 if response.status != http.HTTPStatus.OK:
                     error_type = _ERROR_TYPES.get(response.status, ApiError)
                     error_type = NodeBusyError if response.getheader("Retry-After") else error_type
                     raise OSError(f"status {response.status}{_describe_failure(response.read(1024))}")
-                byte_count = 0
-                while chunk := response.read(_READ_CHUNK_BYTES):
+                while chunk := response.read1(_READ_CHUNK_BYTES):
                     byte_count += len(chunk)
                     if byte_count > max_bytes:
                         raise OSError(f"the response exceeds {max_bytes=}")

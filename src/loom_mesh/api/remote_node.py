@@ -20,17 +20,18 @@ from loom_mesh.stored_runs.interface import LedgerPage, RemoteSource, RunHeader,
 MAX_STATE_BYTES = 256 << 20
 MAX_PROOF_BYTES = 4096
 WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply or restore many deltas before it sends the first byte.
+REBUILD_BYTES_PER_SECOND = 5e6  # Extends the timeout of a checkpoint by its size.
 
 
 class RemoteNode(RemoteSource):
-    def __init__(self, url: str) -> None:
-        self.url = url
+    def __init__(self, url: str, timeout_seconds: float | None = None) -> None:
+        self.url, self._timeout_seconds = url, timeout_seconds or WEIGHTS_TIMEOUT_SECONDS
 
     def fetch_latest_epoch(self) -> int:
         return fetch_json(self.url, "/v1/checkpoints/latest", CheckpointView).epoch
 
     def fetch_entry(self, epoch: int) -> bytes:
-        return fetch_json(self.url, f"/v1/checkpoints/{epoch}", CheckpointView, WEIGHTS_TIMEOUT_SECONDS).entry or b""
+        return fetch_json(self.url, f"/v1/checkpoints/{epoch}", CheckpointView, self._timeout_seconds).entry or b""
 
     def fetch_ledger_page(self, first_epoch: int) -> LedgerPage:
         if (page := decode_value(self._fetch_bytes(f"/v1/ledger/{first_epoch}"), LedgerPage)) is None:
@@ -55,6 +56,7 @@ class RemoteNode(RemoteSource):
     def download_checkpoint(self, header: RunHeader, epoch: int, weights_root: bytes, path: Path) -> None:
         partial_path = path.with_name(f"{path.name}.{weights_root[:8].hex()}.partial")
         byte_count = header.checkpoint_bytes
+        timeout_seconds = self._timeout_seconds + byte_count / REBUILD_BYTES_PER_SECOND
         for stale_path in set(path.parent.glob(f"{glob.escape(path.name)}.{'[0-9a-f]' * 16}.partial")) - {partial_path}:
             stale_path.unlink(missing_ok=True)
         try:
@@ -69,7 +71,7 @@ class RemoteNode(RemoteSource):
                     leave=False,
                     disable=None,
                 ) as progress:
-                    for chunk in stream_response(self.url, route, byte_count + 2**20, WEIGHTS_TIMEOUT_SECONDS):
+                    for chunk in stream_response(self.url, route, byte_count + 2**20, timeout_seconds):
                         progress.update(file.write(chunk))
                 sync_file(file)
                 file.seek(0)
@@ -84,7 +86,7 @@ class RemoteNode(RemoteSource):
         partial_path.replace(path)
 
     def _fetch_bytes(self, path: str, max_bytes: int = MAX_STATE_BYTES) -> bytes:
-        return b"".join(stream_response(self.url, path, max_bytes, WEIGHTS_TIMEOUT_SECONDS))
+        return b"".join(stream_response(self.url, path, max_bytes, self._timeout_seconds))
 
 
 def open_remote_run(url: str) -> RunReader:

@@ -69,11 +69,11 @@ def iterate_checkpoints(
         payloads = {digest: read_blob(state.epoch, digest) for digest in list_part_digests(entry.manifest)}
         tip = adopt_weights(tip, load_adopted_checkpoint)
         tip = Tip(state, apply_manifest(learner, tip, entry.manifest, payloads))
-        _check_weights_root(source, learner, entry, tip)
+        check_weights_root(source, learner, entry, tip)
         yield entry, tip
 
 
-def _check_weights_root(source: ChainSource, learner: Learner, entry: LedgerEntry, tip: Tip) -> None:
+def check_weights_root(source: ChainSource, learner: Learner, entry: LedgerEntry, tip: Tip) -> None:
     if (root := source.rules.hash_checkpoint(learner, tip.checkpoint)) != entry.block.weights_root:
         reason = f"the weights have root {root.hex()}, but the block has {entry.block.weights_root.hex()}"
         raise ChainError(tip.state.epoch, reason)
@@ -95,7 +95,7 @@ def load_verified_tip(
     if snapshot.state.epoch:
         entry, state = client.read_epoch(snapshot.state.epoch)
         tip = Tip(state, snapshot.checkpoint)
-        _check_weights_root(source, learner, entry, tip)
+        check_weights_root(source, learner, entry, tip)
     tip = skip_replaced_weights(tip, target, client.read_state)
     epochs = track_progress("Applying deltas", range(tip.state.epoch, epoch))
     with contextlib.ExitStack() as resources:

@@ -7,7 +7,7 @@ from loom_mesh.chain.records import Block, LedgerEntry, hash_block
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
-from loom_mesh.crypto.mountain_range import find_leaf
+from loom_mesh.crypto.mountain_range import find_leaf, read_leaf_path
 from loom_mesh.errors import ChainError, ForkError
 from loom_mesh.stored_runs.progress import ProgressLog
 
@@ -40,17 +40,18 @@ class VerifiedEpoch(NamedTuple):
 class LightClient:
     """Keys that have left the registry can sign a false history. A recent `trusted_checkpoint` excludes it."""
 
-    def __init__(self, source: LedgerSource) -> None:
+    def __init__(self, source: LedgerSource, verified_state: ChainState | None = None) -> None:
+        """`verified_state` replaces the genesis. A trusted checkpoint must not precede it."""
         self._source, self._rules = source, source.rules
         self._max_followed_count = 2 * source.rules.genesis.config.mesh.snapshot_interval_epochs
-        self._state = source.rules.create_initial_state()  # The latest verified one.
+        self._state = verified_state or source.rules.create_initial_state()  # The latest verified one.
         self._latest: VerifiedEpoch | None = None
         self._fork_error: ForkError | None = None
-        epoch, block_hash = source.trusted_checkpoint or (0, self._state.block_hash)
-        if epoch:
-            self._advance_state(self._read_known_epoch(epoch, block_hash))
+        epoch, block_hash = source.trusted_checkpoint or (self._state.epoch, self._state.block_hash)
+        if epoch > self._state.epoch:
+            self._skip_to_epoch(self._read_known_epoch(epoch, block_hash))
         elif block_hash != self._state.block_hash:
-            raise ChainError(0, f"the hash is {self._state.block_hash.hex()}, expected {block_hash.hex()}")
+            raise ChainError(epoch, f"the hash is {self._state.block_hash.hex()}, expected {block_hash.hex()}")
 
     @property
     def verified_epoch(self) -> int:
@@ -75,7 +76,17 @@ class LightClient:
                 target_epochs.append(self._state.epoch + stride // 2)
         if self._latest and self._latest.state.epoch == epoch:
             return self._latest
-        return self._read_known_epoch(epoch, self._find_ancestor_hash(epoch, self._state))
+        return self._read_known_epoch(epoch, self.read_block_hash(epoch))
+
+    def read_block_hash(self, epoch: int) -> bytes:
+        """`epoch` must not exceed `verified_epoch`."""
+        if epoch in (0, self._state.epoch):
+            return self._state.block_hash if epoch else self._rules.genesis.run_id
+        return self._prove_ancestor(epoch, self._state)[0]
+
+    def read_history_path(self, epoch: int) -> list[bytes]:
+        """Return the verified inner nodes above `epoch` in the mountain range of `verified_epoch`."""
+        return self._prove_ancestor(epoch, self._state)[1]
 
     def _follow_entry(self, entry: LedgerEntry) -> None:
         block, state = entry.block, self._state
@@ -120,16 +131,21 @@ class LightClient:
         parent = self._source.read_parent_state(entry.block)
         can_skip = can_skip_to_block(self._rules, self._state, parent, CertifiedBlock(entry.block, entry.certificate))
         if can_skip:
-            verified, known = self._verify_entry(parent, entry), self._state
-            if known.epoch and (ancestor := self._find_ancestor_hash(known.epoch, verified.state)) != known.block_hash:
-                self._report_fork(known.epoch, ancestor, known.block_hash)
-            self._advance_state(verified)
+            self._skip_to_epoch(self._verify_entry(parent, entry))
         return can_skip
 
-    def _find_ancestor_hash(self, epoch: int, state: ChainState) -> bytes:
+    def _skip_to_epoch(self, verified: VerifiedEpoch) -> None:
+        known = self._state
+        if known.epoch and (ancestor := self._prove_ancestor(known.epoch, verified.state)[0]) != known.block_hash:
+            self._report_fork(known.epoch, ancestor, known.block_hash)
+        self._advance_state(verified)
+
+    def _prove_ancestor(self, epoch: int, state: ChainState) -> tuple[bytes, list[bytes]]:
+        """Return the hash of `epoch` in the history of `state`, and the inner nodes above it."""
         nodes = {hash_bytes(node): node for node in self._source.read_history_path(epoch)}
         try:
-            return find_leaf(state.history_peaks, state.epoch + 1, epoch, nodes.__getitem__)
+            query = state.history_peaks, state.epoch + 1, epoch, nodes.__getitem__
+            return find_leaf(*query), read_leaf_path(*query)
         except KeyError:
             self._read_known_epoch(state.epoch, state.block_hash)  # Raises if the proof is from another history.
             raise ChainError(epoch, f"the proof that it precedes epoch {state.epoch} is invalid") from None

@@ -55,6 +55,13 @@ class RemoteArchive:
 
     def read_checkpoint(self, learner: Learner, epoch: int, weights_root: bytes) -> Checkpoint:
         with tempfile.TemporaryDirectory() as directory:
-            self._source.download_checkpoint(self._header, epoch, weights_root, path := Path(directory) / "checkpoint")
+            return self.download_checkpoint(learner, epoch, weights_root, Path(directory) / "checkpoint")
+
+    def download_checkpoint(self, learner: Learner, epoch: int, weights_root: bytes, path: Path) -> Checkpoint:
+        """An interrupted download stays beside the temporary `path`, and a repeated call resumes it."""
+        self._source.download_checkpoint(self._header, epoch, weights_root, path)
+        try:
             with path.open("rb") as file:
                 return learner.deserialize_checkpoint(iter(lambda: file.read(2**20), b""))
+        finally:
+            path.unlink()

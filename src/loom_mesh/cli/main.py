@@ -34,6 +34,7 @@ COMMANDS = {
     "replay": "replay one update",
     "verify": "check a whole chain, replaying every update",
     "export": "write a finalized checkpoint as a Hugging Face model",
+    "publish": "write a recent checkpoint as static files, from which newcomers start",
     "eval": "print a checkpoint's loss on your own files, or complete prompts",
     "credits": "print each key's verified credit as CSV",
     "migrate": "continue a run of an older release, or one that has lost its quorum",

@@ -1,4 +1,4 @@
-"""Run one node until Ctrl-C or SIGTERM. The first start needs --invitation, --ticket or --genesis."""
+"""Run one node until Ctrl-C or SIGTERM. The first start needs --invitation, --ticket, --genesis or --observe."""
 
 import argparse
 import contextlib
@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from logging.handlers import QueueHandler, QueueListener
 
-from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus
+from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus, describe_loss
 from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
 from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
@@ -27,6 +27,7 @@ from loom_mesh.cli.node_files import (
     store_member_address,
     store_run_files,
 )
+from loom_mesh.cli.observe import add_observer_options, observe_run
 from loom_mesh.cli.options import add_training_options, parse_byte_count, parse_index, parse_rate, parse_socket_address
 from loom_mesh.cli.status import list_alerts
 from loom_mesh.cli.takeover import find_later_executable, replace_process
@@ -45,6 +46,7 @@ from loom_mesh.storage.interface import StorageError
 logger = logging.getLogger(__name__)
 
 PAUSE_POLL_SECONDS = 1.0
+MIRROR_LOG_INTERVAL_SECONDS = 5.0
 LEAVE_EPOCH_COUNT = 16  # Traffic caps reserved for a departure that is not deferred, up to half of the daily limit.
 MIN_DAILY_EPOCH_COUNT = 8  # The smallest daily limit, in traffic caps.
 MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still has their facts.
@@ -53,6 +55,7 @@ MAX_QUEUED_LINE_COUNT = 10_000  # Later lines are dropped; the event log still h
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_options(parser)
     add_invitation_options(parser)
+    add_observer_options(parser)
     add_training_options(parser)
     parser.add_argument(
         "--api",
@@ -82,6 +85,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="EPOCHS",
         help="between two evaluations of the validation loss; 0 for none (default: %(default)s)",
     )
+    parser.add_argument(
+        "--weights-from",
+        metavar="LOCATION",
+        help="URL or directory with the output of `loom publish`; the node verifies it, and falls back to its peers",
+    )
     parser.add_argument("--keep-history", action="store_true", help="fetch and keep every old epoch")
     parser.add_argument("--verbose", action="store_true", help="log every protocol event")
 
@@ -108,13 +116,30 @@ def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     while not (executable := find_later_executable(directory)):
         with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO), interrupt_on_hangup():
+            if arguments.observe:
+                with _accept_interruption():
+                    observe_run(arguments, directory, ProgressLog(b"").log_status)
+                logger.info("stopped")
+                return 0
             if not _run_node(arguments, directory):
                 return 0
     return replace_process(executable, arguments.command_line)
 
 
+@contextlib.contextmanager
+def _accept_interruption() -> Iterator[None]:
+    """A signal during a pause or the start is a regular stop too."""
+    try:
+        yield
+    except (KeyboardInterrupt, Exception) as error:
+        if not is_interruption(error):
+            raise
+
+
 def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
     """Return whether an upgrade has handed `directory` to the staged release."""
+    if arguments.trusted_checkpoint:
+        raise ValueError("--trusted-checkpoint needs --observe; a member's ticket or invitation holds its checkpoint")
     invitation = read_invitation(arguments, directory)
     key = NodeKey(read_key_file(directory.key_path))
     hour_ranges = () if arguments.hours is None else parse_hour_ranges(arguments.hours)
@@ -143,6 +168,7 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
             device=arguments.device,
             loss_interval_epochs=arguments.loss_interval,
             data_location=arguments.training_data or read_data_locations(directory),
+            weights_location=arguments.weights_from,
         )
         transfer_generated_log(directory, files.genesis)
         store_run_files(files, directory)
@@ -165,14 +191,11 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
     reserves = compute_departure_reserves(reserve_bytes, cap_bytes, participation.get_max_registry_size(now))
     if participation.explain_pause(now, reserves.handover_bytes) and not directory.data_locations_path.exists():
         store_options(None)  # A service may take over before the pause ends.
-    try:
+    with _accept_interruption():
         progress = ProgressLog(key.transport_key)
         if _run_when_allowed(options, participation, reserve_bytes, cap_bytes, progress, store_options):
             logger.info("starting the staged release")
             return True
-    except (KeyboardInterrupt, Exception) as error:
-        if not is_interruption(error):  # A signal during a pause or the start is a regular stop too.
-            raise
     logger.info("stopped")
     return False
 
@@ -261,10 +284,18 @@ class ProgressLog:
     def __init__(self, transport_key: bytes) -> None:
         self._transport_key = transport_key
         self._logged_keys: set[object] = set()
+        self._mirror_log_time = -math.inf
 
     def log_event(self, name: str, fields: dict[str, object]) -> None:
         if name == "admission_refused":
             logger.warning("this node cannot join: %s; ask the run's operator", fields["reason"])
+        if name == "mirror_failed":
+            logger.warning("--weights-from failed, so peers supply the weights: %s", escape_text(str(fields["reason"])))
+        if name == "snapshot_selected":
+            logger.info("downloading the weights of epoch %s", fields["epoch"])
+        if name == "mirror_progress" and (fields["percent"] == 100 or time.monotonic() >= self._mirror_log_time):
+            self._mirror_log_time = time.monotonic() + MIRROR_LOG_INTERVAL_SECONDS
+            logger.info("--weights-from: %s%% of epoch %s is verified and stored", fields["percent"], fields["epoch"])
         if name == "started":
             advertised = fields["advertised_address"]
             reachability = (
@@ -279,8 +310,9 @@ class ProgressLog:
         phase = "active" if status.phase in ACTIVE_PHASES else status.phase
         summary = (
             f"epoch {status.finalized_epoch} {status.finalized_hash[:12]}: {status.activity}; "
-            f"{status.registry_size} nodes; credited updates: {status.credit}"
-            + ("" if status.training.loss is None else f"; loss {status.training.loss:.3f}")
+            f"{status.registry_size} nodes"
+            + ("" if status.is_observer else f"; credited updates: {status.credit}")
+            + (f"; loss {loss}" if (loss := describe_loss(status.training)) else "")
         )
         notices = [f"{label}: {text}" for label, text in list_alerts(status)]
         notices += [f"stalled: {status.stall_reason}"] if status.stall_reason else []

@@ -16,6 +16,7 @@ from loom_mesh.network.limits import TransportLimits
 from loom_mesh.overlay.effects import JobQueue as JobQueue
 from loom_mesh.storage.interface import Store
 from loom_mesh.stored_runs.interface import RunReader
+from loom_mesh.sync.catch_up.snapshot_download import SnapshotMirror
 
 Result = TypeVar("Result")
 
@@ -48,6 +49,7 @@ class Environment:
     record_event: Callable[[str, dict[str, object]], None]
     generate_entropy: Callable[[int], bytes] = secrets.token_bytes
     retired_archives: Mapping[bytes, RunReader] = field(default_factory=dict)  # Read-only, by run id.
+    snapshot_mirror: SnapshotMirror | None = None
 
 
 def create_transport_limits(plan: Plan, uplink_bytes_per_second: float | None = None) -> TransportLimits:

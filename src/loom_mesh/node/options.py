@@ -33,6 +33,7 @@ class NodeOptions:
     device: str = "auto"
     loss_interval_epochs: int = 0  # Between two evaluations of the validation loss; 0 evaluates only for a dashboard.
     data_location: str | list[str] | None = None  # Copies or mirrors of the training data.
+    weights_location: str | None = None  # A directory or URL with the output of `loom publish`.
 
     def __post_init__(self) -> None:
         if self.outbound_only and self.advertised_address is not None:

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any, cast
 
+from loom_mesh.api.checkpoint_mirror import open_mirror
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
@@ -205,6 +206,7 @@ class _NodeProcess:
                 jobs,
                 self._record_event,
                 retired_archives=retired_archives,
+                snapshot_mirror=open_mirror(options.weights_location, rules.genesis.run_id),
             )
             self._core = components.create_core(settings, environment)
             self._steering = SteeringInputs(self._core, self._directory.steering_path)

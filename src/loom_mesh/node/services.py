@@ -70,6 +70,7 @@ class Services:
             checkpoint_bytes=count_checkpoint_bytes(learner, self.tip.checkpoint),
             retired_archives=environment.retired_archives,
         )
+        self.sync.weights.mirror = environment.snapshot_mirror
         self.ledger = ledger = self.sync.ledger
         self.forks = ForkDetector(outbox, archive, ledger)
         self.skip_comparison = SkipComparison(outbox)

@@ -13,8 +13,8 @@ _IS_OVERDUE: ContextVar[Callable[[], bool]] = ContextVar("is_overdue")
 
 
 class _DeadlineReader(io.RawIOBase):
-    def __init__(self, stream: Any) -> None:
-        self._stream, self._is_overdue = stream, _IS_OVERDUE.get()
+    def __init__(self, stream: Any, is_overdue: Callable[[], bool]) -> None:
+        self._stream, self._is_overdue = stream, is_overdue
 
     def readable(self) -> bool:
         return True
@@ -22,7 +22,7 @@ class _DeadlineReader(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         byte_count: int = self._stream.readinto(buffer)
         if self._is_overdue():
-            raise TimeoutError
+            raise TimeoutError("the response is too slow")
         return byte_count
 
     def close(self) -> None:
@@ -39,18 +39,16 @@ class StrictResponse(http.client.HTTPResponse):
         return size
 
 
-class _DeadlineResponse(StrictResponse):
-    def __init__(self, *arguments: Any, **options: Any) -> None:
+class DeadlineResponse(StrictResponse):
+    def __init__(self, *arguments: Any, is_overdue: Callable[[], bool] | None = None, **options: Any) -> None:
         super().__init__(*arguments, **options)
-        self.fp = io.BufferedReader(_DeadlineReader(self.fp.detach()))
+        self.fp = io.BufferedReader(_DeadlineReader(self.fp.detach(), is_overdue or _IS_OVERDUE.get()))
 
 
 class DeadlinePool:
     def __init__(self, url: str, connection_count: int, timeout_seconds: float) -> None:
         self._pool = urllib3.connection_from_url(url, maxsize=connection_count, timeout=timeout_seconds, retries=False)
-        self._pool.ConnectionCls = type(
-            "Connection", (self._pool.ConnectionCls,), {"response_class": _DeadlineResponse}
-        )
+        self._pool.ConnectionCls = type("Connection", (self._pool.ConnectionCls,), {"response_class": DeadlineResponse})
 
     @contextlib.contextmanager
     def send_request(

@@ -2,11 +2,13 @@
 
 import functools
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
+from typing import Protocol
 
 from loom_mesh.crypto.blob_tree import parse_index_blob
-from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.interface import Store
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 
 
@@ -55,3 +57,60 @@ class SnapshotDownload:
             self._on_progress()
 
         self._outbox.write_values({}, [blob], handle_synced)
+
+
+class SnapshotMirror(Protocol):
+    """Whole checkpoints outside the mesh. It is not trusted."""
+
+    @property
+    def epochs(self) -> Sequence[int]: ...
+
+    def copy_chunks(self, epoch: int, root: bytes, chunk_bytes: int, store: Store) -> Iterator[tuple[int, int]]:
+        """Store the missing blobs of the tree `root`, and yield the stored and the total number of chunks.
+
+        Each step blocks, and raises OSError or ValueError if the mirror fails.
+        """
+
+
+class MirrorDownload:
+    """Runs one step of a mirror's download as a job, for each call of `request_chunks`."""
+
+    def __init__(
+        self,
+        outbox: Outbox,
+        archive: Archive,
+        mirror: SnapshotMirror,
+        epoch: int,
+        root: bytes,
+        on_progress: Callable[[], None],
+        on_failure: Callable[["MirrorDownload", str], None],
+    ) -> None:
+        self._outbox, self._on_progress, self._on_failure = outbox, on_progress, on_failure
+        self._chunk_bytes = archive.rules.genesis.plan.chunk_bytes
+        self._steps = mirror.copy_chunks(epoch, root, self._chunk_bytes, archive.store)
+        self._is_pending = self._is_complete = False
+        self.epoch, self.stored_bytes = epoch, 0
+
+    def is_complete(self) -> bool:
+        return self._is_complete
+
+    def request_chunks(self) -> None:
+        if not (self._is_pending or self._is_complete):
+            self._is_pending = True
+            self._outbox.submit_job(JobQueue.SNAPSHOT, self._run_step, self._end_step)
+
+    def _run_step(self) -> tuple[int, int] | str:
+        try:
+            return next(self._steps)
+        except (OSError, ValueError) as error:
+            return str(error)
+
+    def _end_step(self, result: tuple[int, int] | str) -> None:
+        if isinstance(result, str):
+            self._on_failure(self, result)
+            return
+        stored_count, total_count = result
+        self._is_pending, self._is_complete = False, stored_count == total_count
+        self.stored_bytes = stored_count * self._chunk_bytes
+        self._outbox.record_event("mirror_progress", epoch=self.epoch, percent=100 * stored_count // total_count)
+        self._on_progress()

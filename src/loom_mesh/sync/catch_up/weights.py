@@ -1,12 +1,13 @@
 """Brings the weights up to the ledger, from the base that leaves the least to download: the tip or a snapshot.
 
+A snapshot comes from peers, or from a mirror until that fails.
 If the block after the tip adopts weights that this node cannot recompute, it downloads those too.
 """
 
 import contextlib
 import functools
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -21,12 +22,13 @@ from loom_mesh.overlay.effects import Effect, JobQueue, Outbox, StorageFailed
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.catch_up.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
-from loom_mesh.sync.catch_up.snapshot_download import SnapshotDownload
+from loom_mesh.sync.catch_up.snapshot_download import MirrorDownload, SnapshotDownload, SnapshotMirror
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
 from loom_mesh.sync.fetcher import BlobFetcher
 
 DOWNLOADS_KEY = "snapshot_downloads"
 COMPRESSED_SNAPSHOT_SHARE = 0.6
+MIRROR_SNAPSHOT_SHARE = 0.06  # No traffic cap limits a mirror, so it is about ten times as fast as peers.
 CURRENT_BASE_DISCOUNT = 0.5  # A switch discards the chunks in flight, and the servers' pins.
 FAILURE_COST_FACTOR = 4.0  # For each timeout of a base, whose data all peers may lack.
 MAX_FAILURE_COUNT = 16
@@ -51,7 +53,8 @@ class WeightSync:
     ) -> None:
         self._outbox, self._archive, self._learner, self._ledger = outbox, archive, learner, ledger
         self._fetcher, self._channel, self._checkpoint_bytes = fetcher, channel, checkpoint_bytes
-        self._snapshot: SnapshotDownload | None = None
+        self.mirror: SnapshotMirror | None = None  # Set before `resume_download`.
+        self._snapshot: SnapshotDownload | MirrorDownload | None = None
         self._adoption: SnapshotDownload | None = None  # Of the weights that the block after the tip adopts.
         self._adoption_epoch = 0  # Of that block.
         self._is_adoption_submitted = self._is_adoption_stored = False  # A job turns the download into a snapshot.
@@ -99,9 +102,10 @@ class WeightSync:
     def predict_snapshot_epoch(self) -> int:
         """Return the oldest snapshot that this node may choose once its ledger is complete, or 0 for none."""
         latest_epoch = self._ledger.estimate_latest_epoch()
-        epoch = self._archive.layout.find_oldest_needed_snapshot(latest_epoch)
-        is_needed = epoch > self._ledger.tip_epoch and self._select_base([epoch], latest_epoch) == epoch
-        return epoch if is_needed and not self._snapshot else 0
+        mirrored = [epoch for epoch in self._list_mirrored_epochs() if self._ledger.first_epoch < epoch <= latest_epoch]
+        epochs = [self._archive.layout.find_oldest_needed_snapshot(latest_epoch), *mirrored]
+        epochs = [epoch for epoch in epochs if epoch > self._ledger.tip_epoch]
+        return 0 if self._snapshot or not epochs else self._select_base(epochs, latest_epoch) or 0
 
     def check_progress(self, timeout_seconds: float) -> None:
         now, ledger = self._outbox.time(), self._ledger
@@ -126,7 +130,8 @@ class WeightSync:
         self._ledger_epoch = ledger.state.epoch
         if self._is_loading or self.predict_snapshot_epoch() > ledger.stored_epoch:
             return False
-        served = [*self._archive.layout.list_served_snapshots(ledger.state, ledger.stored_epoch), 0]
+        served = self._archive.layout.list_served_snapshots(ledger.state, ledger.stored_epoch)
+        served += [0, *self._list_mirrored_epochs()]
         epochs = filter(self._is_usable_snapshot, [self._snapshot.epoch, *served] if self._snapshot else served)
         if (base_epoch := self._select_base(list(epochs), ledger.stored_epoch)) != self.snapshot_epoch:
             self._fetcher.cancel_fetches(self._handle_part)
@@ -143,6 +148,9 @@ class WeightSync:
             self._is_loading = True
             self._outbox.submit_job(JobQueue.SNAPSHOT, lambda: self._load_snapshot(snapshot.epoch), self._end_snapshot)
         return False
+
+    def _list_mirrored_epochs(self) -> Sequence[int]:
+        return self.mirror.epochs if self.mirror else ()
 
     def _is_usable_snapshot(self, epoch: int) -> bool:
         ledger = self._ledger
@@ -163,7 +171,8 @@ class WeightSync:
                 snapshot_bytes = max(1, snapshot_bytes - self._snapshot.stored_bytes)
             else:
                 snapshot_bytes *= REPEAT_COST_FACTOR**self._loaded_count
-            byte_count = delta_count * layout.delta_bytes + COMPRESSED_SNAPSHOT_SHARE * snapshot_bytes
+            share = MIRROR_SNAPSHOT_SHARE if epoch in self._list_mirrored_epochs() else COMPRESSED_SNAPSHOT_SHARE
+            byte_count = delta_count * layout.delta_bytes + share * snapshot_bytes
             byte_count *= CURRENT_BASE_DISCOUNT if epoch is not None and epoch == self.snapshot_epoch else 1
             return byte_count * FAILURE_COST_FACTOR ** self._failure_counts[epoch]
 
@@ -195,19 +204,38 @@ class WeightSync:
         self._progress_time = self._download_time = self._outbox.time()
         del self._failure_counts[self.snapshot_epoch]
 
-    def _create_download(self, epoch: int, root: bytes, on_progress: Callable[[], None]) -> SnapshotDownload:
+    def _handle_mirror_failure(self, download: MirrorDownload, reason: str) -> None:
+        """Peers continue with the stored chunks if they serve the same epoch."""
+        self._outbox.record_event("mirror_failed", reason=reason)
+        self.mirror = None
+        if download is self._snapshot:
+            self._snapshot = None
+            self.continue_download()
+            self._delete_loose_chunks()
+
+    def _record_loose_root(self, epoch: int, root: bytes) -> None:
         self._loose_roots.pop(epoch, None)
         self._loose_roots[epoch] = root
         self._outbox.write_values({DOWNLOADS_KEY: dict(self._loose_roots)})
+
+    def _create_download(self, epoch: int, root: bytes, on_progress: Callable[[], None]) -> SnapshotDownload:
+        self._record_loose_root(epoch, root)
         return SnapshotDownload(self._outbox, self._archive, self._channel, epoch, root, on_progress)
 
     def _start_snapshot(self, epoch: int | None) -> None:
         self._channel.cancel_fetches()
         self._snapshot = self._adoption = None
-        if epoch is not None:
-            self._snapshot = self._create_download(epoch, self._archive.read_weights_root(epoch), self._handle_chunk)
-            self._outbox.record_event("snapshot_selected", epoch=epoch)
-            self._snapshot.request_chunks()
+        if epoch is None:
+            return
+        root = self._archive.read_weights_root(epoch)
+        if self.mirror and epoch in self.mirror.epochs:
+            self._record_loose_root(epoch, root)
+            callbacks = self._handle_chunk, self._handle_mirror_failure
+            self._snapshot = MirrorDownload(self._outbox, self._archive, self.mirror, epoch, root, *callbacks)
+        else:
+            self._snapshot = self._create_download(epoch, root, self._handle_chunk)
+        self._outbox.record_event("snapshot_selected", epoch=epoch)
+        self._snapshot.request_chunks()
 
     def _handle_adopted_chunk(self) -> None:
         self._record_progress()

@@ -1,0 +1,219 @@
+"""An observer follows stored chains through their HTTP API, one step at a time."""
+
+import contextlib
+import threading
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.api.client import MeshClient
+from loom_mesh.api.history import RetiredRunView
+from loom_mesh.api.http_client import ApiError, stream_response
+from loom_mesh.api.remote_node import RemoteNode
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.chain.records import Upgrade, list_part_digests
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.options import NodeOptions
+from loom_mesh.observer import follower as follower_module
+from loom_mesh.observer import sources
+from loom_mesh.observer.replica import UntrustedStoreError
+from loom_mesh.observer.runtime import create_follower
+from loom_mesh.storage.archive import Archive
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    for module in (follower_module, sources):
+        monkeypatch.setattr(module, "time", clock)
+    return clock
+
+
+@pytest.fixture
+def open_observer(tmp_path):
+    """A second call stands for a restart."""
+    (path := tmp_path / "observer").mkdir()
+    with contextlib.ExitStack() as cleanup:
+
+        def open_follower(chain, *urls, checkpoint=None, keeps_history=False):
+            cleanup.close()
+            archive = Archive(ChainRules(chain.genesis), cleanup.enter_context(DataDirectory(path).open_store()))
+            options = NodeOptions(path, keeps_history=keeps_history)
+            follower = create_follower(archive, chain.learner, urls, checkpoint, options)
+            follower.learner = chain.learner
+            return follower
+
+        yield open_follower
+
+
+def run_steps(follower, clock, elapsed_seconds=2):
+    clock.now += elapsed_seconds
+    while follower.advance_tip():
+        pass
+    return follower.get_status()
+
+
+def get_checkpoint(chain, epoch):
+    return epoch, chain.tips[epoch].state.block_hash
+
+
+def serialize_weights(chain, tip):
+    return b"".join(chain.learner.serialize_checkpoint(tip.checkpoint))
+
+
+def has_delta(follower, chain, epoch):
+    return all(map(follower.archive.store.has_blob, list_part_digests(chain.archive.read_entry(epoch).manifest)))
+
+
+def test_observer_skips_follows_restarts_and_serves_old_epochs(stored_chain, start_api, open_observer, clock):
+    url = start_api(stored_chain)
+    follower = open_observer(stored_chain, url, checkpoint=get_checkpoint(stored_chain, 5))
+    assert (follower.get_status().phase, run_steps(follower, clock).phase) == ("syncing", "observing")
+    assert follower.archive.find_entry(2) is None
+    stored_chain.append_epochs(3)
+    status = run_steps(follower, clock)
+    assert (status.finalized_epoch, status.stall_reason, status.source_warnings) == (9, None, ())
+
+    follower = open_observer(stored_chain, url, checkpoint=get_checkpoint(stored_chain, 1))
+    assert serialize_weights(stored_chain, follower.tip) == serialize_weights(stored_chain, stored_chain.tip)
+    assert not follower.get_status().is_caught_up and run_steps(follower, clock).is_caught_up
+    (thread := threading.Thread(target=follower.fetch_history)).start()
+    try:
+        client = MeshClient(observer_url := start_api(follower), stored_chain.run_id)
+        assert client.fetch_checkpoint().hash == stored_chain.tip.state.block_hash.hex()
+        weights = b"".join(stream_response(observer_url, "/v1/checkpoints/2/weights", 2**24, 60))
+        assert weights == serialize_weights(stored_chain, stored_chain.tips[2])
+    finally:
+        follower.request_stop()
+        thread.join()
+
+
+def test_whole_history_verifies_in_the_directory(stored_chain, start_api, open_observer, clock):
+    follower = open_observer(stored_chain, start_api(stored_chain), keeps_history=True)
+    assert run_steps(follower, clock).lacks_history
+    while follower.advance_history():
+        pass
+    assert not follower.get_status().lacks_history
+    assert all(has_delta(follower, stored_chain, epoch) for epoch in range(1, 7))
+    assert follower.archive.read_state(2).block_hash == stored_chain.tips[2].state.block_hash
+
+
+@pytest.mark.parametrize("keeps_history", [False, True])
+def test_old_deltas_are_deleted_unless_kept(create_stored_chain, start_api, open_observer, clock, keeps_history):
+    chain = create_stored_chain(snapshot_interval_epochs=1)
+    follower = open_observer(chain, start_api(chain), keeps_history=keeps_history)
+    follower.archive.layout.snapshot_bytes = 0
+    for _ in range(16):
+        run_steps(follower, clock)
+        chain.append_epoch()
+    assert run_steps(follower, clock).finalized_epoch == 16
+    assert (has_delta(follower, chain, 3), has_delta(follower, chain, 9)) == (keeps_history, True)
+
+
+def test_observer_far_behind_skips_again(create_stored_chain, start_api, open_observer, clock):
+    chain = create_stored_chain(snapshot_interval_epochs=1).append_epochs(2)
+    follower = open_observer(chain, start_api(chain))
+    run_steps(follower, clock)
+    chain.append_epochs(10)
+    assert run_steps(follower, clock).finalized_hash == chain.tip.state.block_hash.hex()
+    assert follower.archive.find_entry(5) is None
+
+
+@pytest.mark.parametrize("lie", ["epoch", "certificate", "delta"])
+def test_lying_source_is_named_and_another_is_used(stored_chain, start_api, open_observer, clock, monkeypatch, lie):
+    liar = SimpleNamespace(archive=stored_chain.archive, learner=stored_chain.learner, fetch_epoch=lambda *_: False)
+    claims = {"finalized_epoch": 6}
+    liar.tip, liar.get_status = stored_chain.tip, lambda: replace(stored_chain.get_status(), **claims)
+    follower = open_observer(stored_chain, liar_url := start_api(liar), start_api(stored_chain))
+    run_steps(follower, clock)
+    entry = stored_chain.append_epochs(1).archive.read_entry(7)
+    liar.tip, claims["finalized_epoch"] = stored_chain.tip, 10**6 if lie == "epoch" else 7
+    forged = replace(
+        entry, certificate=replace(entry.certificate, aggregate=follower.archive.read_entry(6).certificate.aggregate)
+    )
+    if lie != "epoch":
+        name, value = (
+            ("fetch_entry", msgspec.msgpack.encode(forged)) if lie == "certificate" else ("_fetch_bytes", b"x")
+        )
+        fetch = getattr(RemoteNode, name)
+        monkeypatch.setattr(RemoteNode, name, lambda self, *rest: value if self.url == liar_url else fetch(self, *rest))
+    status = run_steps(follower, clock)
+    assert (status.finalized_hash, status.is_caught_up) == (stored_chain.tip.state.block_hash.hex(), True)
+    assert [warning[:8] for warning in status.source_warnings] == ["source 1"]
+    assert "127.0.0.1" not in status.source_warnings[0]
+
+
+def test_vanished_and_halted_sources_are_reported_as_stale(stored_chain, start_api, open_observer, clock, monkeypatch):
+    follower = open_observer(stored_chain, start_api(stored_chain))
+    run_steps(follower, clock)
+    status = run_steps(follower, clock, 3600)
+    assert status.is_caught_up and "stale: no source has an epoch after 6" in status.stall_reason
+
+    def refuse_request(*arguments):
+        raise ApiError("connection refused")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(sources, "fetch_json", refuse_request)
+        assert run_steps(follower, clock).source_warnings == ("the source does not answer",)
+        status = run_steps(follower, clock, 3600)
+        assert not status.is_caught_up and "no source supplies" in status.stall_reason
+    latest = stored_chain.tips.pop()
+    assert "is at epoch 5, before epoch 6" in run_steps(follower, clock, 3600).stall_reason
+    stored_chain.tips.append(latest)
+    stored_chain.append_epoch()
+    status = run_steps(follower, clock)
+    assert (status.finalized_epoch, status.stall_reason, status.source_warnings) == (7, None, ())
+
+
+def test_certified_fork_is_reported_and_not_followed(create_stored_chain, start_api, open_observer, clock):
+    chain, fork = create_stored_chain().append_epochs(3), create_stored_chain().append_epochs(2)
+    fork.append_epoch(contributors=[(), ()])
+    fork.append_epochs(2)
+    run_steps(open_observer(chain, start_api(chain)), clock)
+    status = run_steps(open_observer(chain, start_api(fork)), clock)
+    assert status.finalized_hash == chain.tip.state.block_hash.hex() and "fork" in status.source_warnings[0]
+    status = run_steps(open_observer(chain, start_api(fork), checkpoint=get_checkpoint(fork, 5)), clock)
+    assert status.finalized_hash == chain.tip.state.block_hash.hex() and "fork" in status.source_warnings[0]
+    with pytest.raises(UntrustedStoreError, match="epoch=3"):
+        run_steps(open_observer(chain, start_api(chain), checkpoint=get_checkpoint(fork, 3)), clock)
+
+
+def test_history_without_the_trusted_checkpoint_is_refused(stored_chain, start_api, open_observer, clock):
+    status = run_steps(open_observer(stored_chain, start_api(stored_chain), checkpoint=(3, bytes(32))), clock)
+    assert (status.finalized_epoch, status.is_caught_up, "epoch 3" in status.source_warnings[0]) == (0, False, True)
+
+
+def test_certified_weights_root_that_the_delta_does_not_give_stops_the_tip(
+    stored_chain, start_api, open_observer, clock
+):
+    follower = open_observer(stored_chain, start_api(stored_chain))
+    run_steps(follower, clock)
+    stored_chain.append_epoch(weights_root=bytes(32))
+    status = run_steps(follower, clock)
+    assert (status.finalized_epoch, "the weights have root" in status.source_warnings[0]) == (6, True)
+
+
+def test_migrated_source_supplies_the_last_epochs_and_is_not_followed_further(
+    create_stored_chain, start_api, open_observer, clock
+):
+    chain, successor = create_stored_chain().append_epochs(3), create_stored_chain(names=("a", "b", "c", "d"))
+    run_steps(open_observer(chain, start_api(chain)), clock)
+    peaks = chain.append_epochs(2).tip.state.history_peaks
+    successor.find_retired_run = lambda _: None
+    follower = open_observer(chain, start_api(successor))
+    assert "does not serve this run" in run_steps(follower, clock).source_warnings[0]
+    retired = RetiredRunView(LiveReader(chain.genesis, chain.archive.store), 5, peaks, chain.fetch_epoch)
+    successor.find_retired_run = lambda _: retired
+    status = run_steps(follower, clock)
+    assert (status.run_id, status.finalized_epoch, status.source_warnings) == (chain.run_id, 5, ())
+    assert successor.run_id in status.upgrade_notice and "migrated" in run_steps(follower, clock, 3600).stall_reason
+
+
+def test_upgrade_names_the_release(stored_chain, open_observer):
+    follower = open_observer(stored_chain, "http://127.0.0.1:1")
+    state = replace(follower.tip.state, is_finished=True, upgrade=Upgrade(4, "0.5.0"))
+    follower._replica.tip = follower.tip._replace(state=state)
+    assert "install loom-mesh 0.5.0" in follower.get_status().upgrade_notice
