@@ -114,6 +114,18 @@ def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
 
 
+@pytest.mark.parametrize(("wait_share", "expected"), [(0.01, False), (0.1, True)])
+def test_report_says_whether_nodes_waited_for_cores(history, wait_share, expected):
+    wait_seconds = wait_share * history.select_all(Finalized)[-1].time
+    altered = History(
+        replace(item, cpu_wait_seconds=wait_seconds * (item.reason == "run_ended"))
+        if isinstance(item, NodeStopped)
+        else item
+        for item in history.observations
+    )
+    assert build_report(altered)["is_short_of_cpu"] == expected
+
+
 def test_node_directories_hold_no_state_of_the_killed_processes(history, scenario_path):
     names = {path.name for path in (scenario_path.parent / "run" / "nodes").rglob("*")}
     assert "index.sqlite3" in names and not names & {"runtime.json", "index.sqlite3-wal"}
