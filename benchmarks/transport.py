@@ -55,7 +55,7 @@ def create_endpoint(arguments, index, on_message):
         peer_quota_bytes=10**10,
     )
     book = AddressBook(keys[index], b"benchmark", addresses, lambda: table)
-    endpoint = Endpoint(loop, book, udp_socket, on_message, keys_by_prefix.get, limits, sequence_time=time.time())
+    endpoint = Endpoint(loop, book, udp_socket, on_message, keys_by_prefix.get, limits, wall_time=time.time())
     udp_socket.start_receiving(loop, endpoint.receive_datagram)
     return endpoint, list(addresses)
 

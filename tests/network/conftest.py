@@ -74,11 +74,27 @@ class Packet(NamedTuple):
     data: bytes
 
 
+def exchange_keys(sender, receiver):
+    """Complete a handshake outside the network. It validates no address, and `receiver` does not count it."""
+    initiator, responder = sender.endpoint._handshaker, receiver.endpoint._handshaker
+    session = sender.endpoint._sessions.open_session(receiver.key)
+    data = initiator._key_exchange.create_initiation(session, None, True, b"")
+    if initiation := responder._key_exchange.read_initiation(data, sender.address[0]):
+        response = responder._key_exchange.create_response(initiation, None)
+        initiator.adopt_keys(session, initiator._key_exchange.read_response(response)[1], None)
+        keys = next(keys for keys in initiation.session.receive_keys if not keys.is_confirmed)
+        responder.adopt_keys(initiation.session, keys, None)
+        responder.flush_messages(initiation.session, None)
+    return session
+
+
 class ValidatedEndpoint(Endpoint):
-    """Treats every host's address as validated, so that a test sees only the datagrams of its own messages."""
+    """Skips the first handshake and challenge, so that a test sees only the datagrams of its own messages."""
 
     def send_message(self, peer, *arguments, **options):
         host, session = self._socket.network.hosts.get(peer.transport_key), self._sessions.open_session(peer[0])
+        if host and session.keys is None:
+            exchange_keys(self._socket, host)
         if host and not session.path.validated_addresses:
             session.path.address, session.path.validated_addresses = host.address, (host.address,)
             self.address_book.hints[host.key] = [host.address]
@@ -111,7 +127,7 @@ class Host:
             self.record_message,
             lambda prefix: network.registry.get(prefix, ()),
             self.limits,
-            sequence_time=network.clock.now + clock_offset_seconds,
+            wall_time=network.clock.now + clock_offset_seconds,
         )
 
     def send_datagram(self, data, address):

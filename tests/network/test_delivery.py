@@ -20,28 +20,27 @@ def send_requested(sender, receiver, payload, priority=Priority.BULK, **options)
     sender.endpoint.send_message(receiver.peer, payload, priority, **options)
 
 
-def test_small_message_costs_one_datagram_with_18_bytes_of_overhead(network):
+def test_small_message_costs_one_datagram_with_16_bytes_of_overhead(network):
     sender, receiver = network.add_host(), network.add_host()
     sender.endpoint.send_message(receiver.peer, b"plaintext!", Priority.CONTROL)
     network.advance_time(100)
     assert (receiver.payloads, receiver.senders) == ([b"plaintext!"], [sender.peer])
-    assert [len(packet.data) for packet in network.packets] == [28]
+    assert [len(packet.data) for packet in network.packets] == [26]
     assert b"plaintext" not in network.packets[0].data
-    assert sender.endpoint.sent_bytes == receiver.endpoint.received_bytes == 56
+    assert sender.endpoint.sent_bytes == receiver.endpoint.received_bytes == 54
 
 
-@pytest.mark.parametrize("introduce", [False, True])
 @pytest.mark.parametrize("datagram_bytes", [256, 700])
-def test_requested_messages_of_boundary_sizes_arrive_without_any_quota(network, datagram_bytes, introduce):
+def test_requested_messages_of_boundary_sizes_arrive_without_any_quota(network, datagram_bytes):
     limits = {**PRODUCTION_LIMITS, "datagram_bytes": datagram_bytes, "peer_quota_bytes": 0}
-    capacity = datagram_bytes - 48 - wire.compute_overhead_bytes(2, introduce)
+    capacity = datagram_bytes - 48 - wire.compute_overhead_bytes(2)
     for size in [0, 1, *(count * capacity + extra for count in (1, 2, 255, 256) for extra in range(-1, 4))]:
         sender, receiver = network.add_host(**limits), network.add_host(**limits)
         payload = random.Random(size).randbytes(size)
-        send_requested(sender, receiver, payload, introduce=introduce)
+        send_requested(sender, receiver, payload)
         network.advance_time(1)
         assert receiver.payloads == [payload]
-        assert sender.endpoint.sent_bytes == wire.compute_wire_bytes(size, datagram_bytes, introduce)
+        assert sender.endpoint.sent_bytes == wire.compute_wire_bytes(size, datagram_bytes)
     assert max(len(packet.data) for packet in network.packets) + 48 == datagram_bytes
 
 
@@ -122,8 +121,8 @@ def test_partial_message_of_a_dead_sender_expires(network):
 
 
 def test_unregistered_peers_exchange_messages_after_an_introduction(network):
-    server, joiner = network.add_host(is_registered=False), network.add_host(is_registered=False)
-    for payload, introduce in [(b"unknown", False), (b"introduced", True), (b"known", False)]:
+    server, joiner = network.add_node(None, is_founder=True), network.add_node(None)
+    for payload, introduce in [(b"introduced", True), (b"known", False)]:
         joiner.endpoint.send_message(server.peer, payload, Priority.CONTROL, introduce=introduce)
     network.advance_time(1)
     send_requested(server, joiner, bytes(9000), Priority.BACKGROUND)

@@ -48,7 +48,7 @@ def test_priorities_preempt_between_fragments_and_keep_their_order(network):
     for label, priority in [(b"a", Priority.BACKGROUND), (b"b", Priority.BULK), (b"c", Priority.BULK)]:
         sender.endpoint.send_message(receiver.peer, label * 2000, priority)
     assert sender.endpoint.get_queued_bytes(Priority.URGENT) == 0
-    assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 48)
+    assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 46)
     sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
     network.advance_time(10)
     assert [payload[:1] for payload in receiver.payloads] == [b"v", b"b", b"c", b"a"]

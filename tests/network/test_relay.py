@@ -30,10 +30,13 @@ def mesh(network):
 
 
 def capture_envelope(mesh):
+    assert is_delivered(mesh.sender, mesh.receiver, byte_count=1)
+    mesh.receiver.payloads.clear()
     envelopes = []
     mesh.relay.endpoint._relay.handle_envelope = lambda sender, envelope: envelopes.append(envelope)
     mesh.sender.endpoint.send_message(mesh.receiver.peer, b"plain text", Priority.CONTROL)
     mesh.sender.network.advance_time(2)
+    del mesh.relay.endpoint._relay.handle_envelope
     (envelope,) = envelopes
     return envelope
 
@@ -59,19 +62,18 @@ def test_relay_cannot_read_alter_or_repeat_a_message(mesh):
     assert mesh.receiver.payloads == [b"plain text"]
 
 
-@pytest.mark.parametrize("has_stored_sequences", [False, True])
-def test_restarted_receiver_drops_a_relayed_replay(mesh, has_stored_sequences):
+def test_restarted_receiver_drops_a_relayed_replay_and_gets_the_next_message(mesh):
     send_envelopes(mesh, [envelope := capture_envelope(mesh)])
-    receiver, sequences = mesh.receiver, mesh.receiver.endpoint.list_sequences()
+    receiver = mesh.receiver
     receiver.endpoint.close()
     receiver.restart_endpoint()
-    receiver.endpoint.restore_sequences(sequences if has_stored_sequences else None)
     receiver.endpoint.address_book.hints[mesh.relay.key] = [mesh.relay.address]
     receiver.endpoint.set_stalled(True)
     start_hosts(receiver.network, [receiver], seconds=40)
     assert receiver.endpoint.has_relay(mesh.sender.key)
     send_envelopes(mesh, [envelope])
     assert receiver.payloads == [b"plain text"]
+    assert is_delivered(mesh.sender, receiver, byte_count=100)
 
 
 def test_relayed_bytes_neither_need_nor_spend_the_budget_of_the_relay(mesh):

@@ -4,63 +4,90 @@ import random
 
 import pytest
 
-from loom_mesh.network import cipher, wire
+from loom_mesh.chain.reachability import PUBLIC
+from loom_mesh.network import sessions
+from loom_mesh.network.cipher import X25519KeyPair
 from loom_mesh.network.interface import Priority
-from loom_mesh.network.sessions import (
-    MAX_INTRODUCTIONS_PER_HOST,
-    MAX_INTRODUCTIONS_PER_SECOND,
-    MAX_SEQUENCE_LEAD_SECONDS,
-    SessionTable,
-)
-
-MEMBER_KEY = bytes(range(32))
+from loom_mesh.network.sessions import KEY_LIFETIME_SECONDS, MAX_INTRODUCTIONS_PER_HOST, MAX_INTRODUCTIONS_PER_SECOND
+from loom_mesh.network.wire import HandshakeType
 
 
-def create_table(get_time, exchanged_keys):
-    def create_ciphers(key):
-        exchanged_keys.append(key)
-        return cipher.derive_ciphers(bytes(32), key, b"run")
-
-    return SessionTable(create_ciphers, lambda prefix: [MEMBER_KEY] * MEMBER_KEY.startswith(prefix), get_time)
+def forge_introduction(generator, key):
+    return bytes([HandshakeType.INTRODUCTION]) + key + generator.randbytes(46)
 
 
-def test_no_message_rate_reaches_the_sequence_numbers_of_the_next_process():
-    session = create_table(lambda: 100, []).open_session(MEMBER_KEY)
-    used_sequences = list(iter(lambda: session.allocate_sequence(101), None))
-    restart_time = 101 + MAX_SEQUENCE_LEAD_SECONDS
-    session = create_table(lambda: restart_time, []).open_session(MEMBER_KEY)
-    assert len(set(used_sequences)) == len(used_sequences) > 100_000
-    assert session.allocate_sequence(restart_time) > max(used_sequences)
+def get_keys(host, peer):
+    return host.endpoint._sessions.get_session(peer.key).keys
 
 
-def test_keys_rotate_with_time(network, monkeypatch):
-    keys, create_cipher = set(), cipher.AESCCM
-    monkeypatch.setattr(cipher, "AESCCM", lambda key, tag_bytes: keys.add(key) or create_cipher(key, tag_bytes))
-    sender, receiver = network.add_host(), network.add_host()
-    for _ in range(2):
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_no_key_encrypts_more_than_its_limit_of_messages(network, monkeypatch, is_answered):
+    monkeypatch.setattr(sessions, "MAX_MESSAGES_PER_KEY", 20)
+    sender, receiver, used_keys = network.add_host(), network.add_host(), set()
+    network.get_delays = lambda packet: [0.05] * (is_answered or packet.source == sender.address)
+    for _ in range(60):
         sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
-        network.advance_time(4096)
-    assert len(keys) == len(receiver.payloads) == 2
+        used_keys.add(get_keys(sender, receiver))
+        network.advance_time(10)
+    assert max(keys.sent_count for keys in used_keys) <= 20
+    assert len(receiver.payloads) == 60 if is_answered else len(receiver.payloads) <= 20
+
+
+def test_sequence_numbers_wrap_around(network):
+    sender, receiver = network.add_host(), network.add_host()
+    sender.endpoint._sessions.open_session(receiver.key).next_sequence = 2**24 - 3
+    for index in range(6):
+        sender.endpoint.send_message(receiver.peer, bytes([index]), Priority.CONTROL)
+    network.advance_time(1)
+    for packet in list(network.packets):
+        receiver.endpoint.receive_datagram(packet.data, sender.address)
+    assert receiver.payloads == [bytes([index]) for index in range(6)]
+
+
+def test_keys_rotate_with_time(network):
+    sender, receiver, used_keys = network.add_host(), network.add_host(), set()
+    for _ in range(3):
+        sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
+        network.advance_time(1.6 * KEY_LIFETIME_SECONDS)
+        used_keys.add(get_keys(sender, receiver))
+    assert len(used_keys) == len(receiver.payloads) == 3
+
+
+@pytest.mark.parametrize("restarted_index", [0, 1])
+def test_restart_of_either_side_loses_no_later_message(network, restarted_index):
+    hosts = [network.add_node(PUBLIC, is_founder=True) for _ in range(2)]
+    for step in range(10):
+        hosts[restarted_index].endpoint.close()
+        hosts[restarted_index].restart_endpoint()
+        for host, other in (hosts, hosts[::-1])[: 1 + step % 2]:
+            host.endpoint.send_message(other.peer, bytes([step]), Priority.CONTROL)
+        network.advance_time(1.5)
+    assert [[payload[0] for payload in host.payloads] for host in hosts] == [list(range(1, 10, 2)), list(range(10))]
 
 
 @pytest.mark.parametrize(
     ("host_count", "expected_count"), [(1, MAX_INTRODUCTIONS_PER_HOST), (250, MAX_INTRODUCTIONS_PER_SECOND)]
 )
-def test_forged_introductions_cause_a_bounded_number_of_key_exchanges(host_count, expected_count):
-    generator, exchanged_keys = random.Random(0), []
-    table = create_table(lambda: 0, exchanged_keys)
+def test_forged_introductions_cause_a_bounded_number_of_key_exchanges(network, monkeypatch, host_count, expected_count):
+    generator, exchanged_keys, compute_secret = random.Random(0), [], X25519KeyPair.compute_shared_secret
+    server, member = network.add_host(), network.add_host()
+    monkeypatch.setattr(
+        X25519KeyPair,
+        "compute_shared_secret",
+        lambda pair, key: exchanged_keys.append(key) or compute_secret(pair, key),
+    )
     for index in range(5000):
-        for key in (generator.randbytes(32), MEMBER_KEY):
-            data = wire.encode_header(wire.Kind.MESSAGE, key, introduce=True) + generator.randbytes(20)
-            assert table.decrypt_datagram(data, f"192.0.2.{index % host_count}") is None
-    assert (len(exchanged_keys), exchanged_keys.count(MEMBER_KEY)) == (expected_count + 1, 1)
+        for key in (generator.randbytes(32), member.key):
+            server.endpoint.receive_datagram(forge_introduction(generator, key), (f"192.0.2.{index % host_count}", 9))
+    # The checksum passes one forgery in 65,536, which then costs one more exchange.
+    assert expected_count + 1 <= len(exchanged_keys) <= expected_count + 2
+    assert (exchanged_keys.count(member.key), network.packets) == (1, [])
 
 
 def test_newcomer_is_accepted_during_a_flood_from_another_host(network):
-    generator, server, newcomer = random.Random(0), network.add_host(), network.add_host(is_registered=False)
+    generator, server, newcomer = random.Random(0), network.add_node(PUBLIC, is_founder=True), network.add_node(None)
     for _ in range(5000):
-        data = wire.encode_header(wire.Kind.MESSAGE, generator.randbytes(32), introduce=True) + bytes(20)
-        server.endpoint.receive_datagram(data, ("192.0.2.1", 9))
+        server.endpoint.receive_datagram(forge_introduction(generator, generator.randbytes(32)), ("192.0.2.1", 9))
     newcomer.endpoint.send_message(server.peer, b"hello", Priority.CONTROL, introduce=True)
-    network.advance_time(0.1)
+    network.advance_time(0.2)
     assert server.payloads == [b"hello"]

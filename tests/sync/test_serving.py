@@ -21,7 +21,7 @@ from loom_mesh.testbed.adversaries import catalog
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
-from loom_mesh.testbed.simulator.modelled_crypto import create_null_ciphers
+from loom_mesh.testbed.simulator.modelled_crypto import ModelledCipherSuite
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -57,8 +57,8 @@ def exhaust_unregistered_quota(simulation, host):
                 None,
                 lambda prefix: [],
                 limits,
-                create_ciphers=create_null_ciphers,
-                sequence_time=0,
+                suite=ModelledCipherSuite(secret.hex()),
+                wall_time=0,
             )
             stranger.send_message(
                 peer,

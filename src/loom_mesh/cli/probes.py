@@ -41,7 +41,7 @@ def _open_endpoint(
         asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner,
         contextlib.closing(UdpSocket(listen_address)) as udp,
     ):
-        endpoint = Endpoint(runner.get_loop(), book, udp, on_message, lambda _: [], limits, sequence_time=time.time())
+        endpoint = Endpoint(runner.get_loop(), book, udp, on_message, lambda _: [], limits, wall_time=time.time())
         udp.start_receiving(runner.get_loop(), endpoint.receive_datagram)
         with contextlib.closing(endpoint):
             yield runner, endpoint

@@ -25,7 +25,7 @@ from loom_mesh.network.reachability_tester import ReachabilityTester
 from loom_mesh.network.sessions import Session
 
 _MAINTENANCE_INTERVAL_SECONDS = 1.0
-_DUPLICATE_KEY_WARNING_SECONDS = 120.0  # After the latest RESYNC.
+_DUPLICATE_KEY_WARNING_SECONDS = 120.0  # After the latest conflict.
 
 
 class Connectivity:
@@ -63,9 +63,11 @@ class Connectivity:
         levels = split_levels(record.reachability) if record else (-1, -1)
         ipv4, ipv6 = (get_args(LevelName)[levels[book.policy.get_family((host, 0))]] for host in ("0.0.0.0", "::"))
         public_addresses = list_recorded_public_addresses(record, book.policy) if record else []
-        # A clock that was set back causes one RESYNC from each peer. Only a second process causes more.
+        # A restart causes one conflict at each peer. Only a second process causes more.
         start_time = self._paths.clock.time() - _DUPLICATE_KEY_WARNING_SECONDS
-        witness_count = sum(item.resync_count > 1 and item.resync_time > start_time for item in self._paths.sessions)
+        witness_count = sum(
+            item.conflict_count > 1 and item.conflict_time > start_time for item in self._paths.sessions
+        )
         if witness_count >= (2 if len(book.get_peer_table().public_node_keys) > 2 else 1):
             warnings.append("peers see this node's key in use by another process; stop one of the two")
         if record and advertised_address and advertised_address not in public_addresses:

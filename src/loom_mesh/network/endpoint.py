@@ -1,6 +1,6 @@
 """The `Transport` of real sockets and of the simulator: datagrams and time in, datagrams and messages out.
 
-There is no acknowledgement, and a handshake only for possible replays. The endpoint does no I/O. It is not
+There is no acknowledgement. The endpoint does no I/O. It is not
 thread-safe. docs/transport.md gives the rules and their limits.
 """
 
@@ -14,17 +14,20 @@ from loom_mesh.chain.reachability import Reachability
 from loom_mesh.network import wire
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
-from loom_mesh.network.cipher import CipherFactory, derive_ciphers
+from loom_mesh.network.cipher import CipherSuite
 from loom_mesh.network.congestion import CongestionController
 from loom_mesh.network.connectivity import Connectivity
 from loom_mesh.network.flow_control import FlowControl
+from loom_mesh.network.handshakes import Handshaker
 from loom_mesh.network.interface import Address, Clock, DatagramSocket, NetworkStatus, Peer, Priority
+from loom_mesh.network.key_exchange import Initiation
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Admission, Meter
 from loom_mesh.network.pacer import OutboundMessage, Pacer
 from loom_mesh.network.path_messages import (
     AddressRecord,
     Challenge,
+    Confirmation,
     DialRequest,
     Lookup,
     PathMessage,
@@ -35,19 +38,17 @@ from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.relay import MessageRelay
 from loom_mesh.network.repair import RepairBuffer, select_repairs
-from loom_mesh.network.replay_guard import ReplayGuard
-from loom_mesh.network.sessions import Session, SessionTable, StoredSequence
+from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
 _DIAL_BYTES = 39  # Over IPv4.
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_PATH_QUEUE_SECONDS = 4.0
-_RESYNC_INTERVAL_SECONDS = 1.0
 
 
 class Endpoint:
-    """`sequence_time` starts the sequence clock of `sessions`. It is the wall time, or a later stored reading."""
+    """`wall_time` numbers this node's address records."""
 
     def __init__(
         self,
@@ -58,8 +59,8 @@ class Endpoint:
         find_transport_keys: Callable[[bytes], Sequence[bytes]],
         limits: TransportLimits,
         *,
-        create_ciphers: CipherFactory = derive_ciphers,
-        sequence_time: float,
+        suite: CipherSuite | None = None,
+        wall_time: float,
     ) -> None:
         self.address_book, self.transport_key = address_book, address_book.key.transport_key
         self.sent_bytes = 0
@@ -67,7 +68,7 @@ class Endpoint:
         self.uplink_bytes_per_second = limits.uplink_bytes_per_second
         self._congestion = CongestionController(limits)
         self._clock = clock
-        self._sequence_offset_seconds = sequence_time - clock.time()
+        self._wall_offset_seconds = wall_time - clock.time()
         self._socket = socket
         self._introduction, self._is_account_in_doubt = b"", False
         self._on_message = on_message
@@ -75,9 +76,7 @@ class Endpoint:
         self._limits = limits
         self._counters: Counter[str] = Counter()
         self._sessions = SessionTable(
-            lambda peer_key: create_ciphers(address_book.key.transport_secret, peer_key, address_book.run_id),
-            find_transport_keys,
-            self.get_sequence_time,
+            clock, suite or CipherSuite(), address_book.key.transport_secret, address_book.run_id, find_transport_keys
         )
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
         self._meter = Meter(clock, limits, self.budget)
@@ -87,8 +86,8 @@ class Endpoint:
         self._reassembler = Reassembler(clock, limits, self._send_nack)
         self._paths = PathManager(clock, limits, address_book, self._sessions, self)
         self._connectivity = Connectivity(self._paths, limits)
-        self._relay = MessageRelay(self._paths, limits.datagram_bytes, self._has_short_queue)
-        self._replay_guard = ReplayGuard(self._paths, self._meter, limits)
+        self._handshaker = Handshaker(self._paths, limits, self, self._connectivity.tester.record_contact)
+        self._relay = MessageRelay(self._paths, self._handshaker, limits.datagram_bytes, self._has_short_queue)
 
     def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
         """Start to test this node's reachability and to publish its address record."""
@@ -110,20 +109,13 @@ class Endpoint:
             )
         if (session := self._sessions.open_session(peer.transport_key)) is None:
             return
-        if self._relay.try_send_message(session, payload, priority):
+        session.is_key_unknown |= introduce
+        message = OutboundMessage(session, Kind.MESSAGE, payload, priority, tag)
+        if self._relay.try_send_message(message):
             return
         if introduction := self._create_introduction(session):
             self._paths.submit_message(introduction)
-        self._paths.submit_message(
-            OutboundMessage(
-                session,
-                Kind.MESSAGE,
-                payload,
-                priority,
-                tag,
-                introduce or (self._is_account_in_doubt and self._needs_introduction(session)),
-            )
-        )
+        self._paths.submit_message(message)
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
         session = self._sessions.get_session(transport_key)
@@ -176,8 +168,6 @@ class Endpoint:
 
     def send_introduction(self, transport_key: bytes) -> None:
         byte_count = wire.compute_wire_bytes(len(self._introduction), self._limits.datagram_bytes)
-        if session := self._sessions.open_session(transport_key):  # Its address may have to be validated first.
-            session.explicit_introduction_time = self._clock.time()
         if self.budget.try_spend(TrafficAccount.POLLING, byte_count):
             self.send_message(Peer(transport_key), self._introduction, Priority.CONTROL, introduce=True)
 
@@ -212,19 +202,13 @@ class Endpoint:
 
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         if session := self._sessions.open_session(transport_key):
-            fragment_count = wire.count_fragments(byte_count, self._limits.datagram_bytes, introduce=True)
+            fragment_count = wire.count_fragments(byte_count, self._limits.datagram_bytes)
             # The size of a message is estimated from one fragment, which may be one byte longer than the others.
-            overhead_bytes = wire.IPV6_UDP_HEADER_BYTES + wire.compute_overhead_bytes(fragment_count, True) + 1
+            overhead_bytes = wire.IPV6_UDP_HEADER_BYTES + wire.compute_overhead_bytes(fragment_count) + 1
             self._meter.add_grant(session, byte_count + fragment_count * overhead_bytes)
 
-    def get_sequence_time(self) -> float:
-        return self._clock.time() + self._sequence_offset_seconds
-
-    def list_sequences(self) -> dict[bytes, StoredSequence]:
-        return self._sessions.list_sequences()
-
-    def restore_sequences(self, sequences: dict[bytes, StoredSequence] | None) -> None:
-        self._sessions.stored_sequences = sequences
+    def get_wall_time(self) -> float:
+        return self._clock.time() + self._wall_offset_seconds
 
     def get_statistics(self) -> dict[str, int]:
         """Return the event counters that are not zero, and the sizes of the endpoint's tables."""
@@ -246,38 +230,24 @@ class Endpoint:
 
     def receive_datagram(self, data: bytes, address: Address) -> None:
         byte_count = wire.count_ip_bytes(data, address)
-        decrypted = self._sessions.decrypt_datagram(data, address[0])
-        if decrypted is None:
+        if wire.is_handshake(data):
+            if self._handshaker.handle_datagram(data, address):
+                self.received_bytes += byte_count
+            else:
+                self._counters["unauthenticated_bytes"] += byte_count
+        elif not wire.is_encrypted(data):
             self._receive_plain_datagram(data, address, byte_count)
-            return
-        self.received_bytes += byte_count
-        session, is_registered, plaintext = decrypted
-        if data[0] & wire.KIND_MASK == Kind.RESYNC:
-            # It is idempotent, and has to work when both sides' sequence numbers look like replays.
-            session.advance_sequence(wire.decode_sequence(plaintext[wire.SEQUENCE_BYTES :]), self._clock.time())
-        if session.received_mask:
+        elif decrypted := self._sessions.decrypt_datagram(data):
+            self.received_bytes += byte_count
+            session, keys, is_registered, plaintext = decrypted
+            if is_new := not keys.is_confirmed:
+                self._handshaker.adopt_keys(session, keys, address)
             self._receive_plaintext(session, is_registered, data, address, plaintext)
-            return
-        is_public = self.address_book.is_public_address(session.transport_key, address)
-        is_fresh = self._sessions.is_fresh(session, wire.decode_sequence(plaintext), address, is_public)
-        is_expected = session.is_locally_initiated or session.grants or (data, address) in session.held_datagrams
-        if not (is_fresh or is_registered or is_expected or self._meter.try_spend_unregistered_quota(byte_count)):
-            # A flood of new keys has spent the quota for challenges. A ticket is valid even as a replay.
-            self._refuse_message(byte_count)
-            if data[0] & wire.KIND_MASK == Kind.MESSAGE:
-                self._on_over_quota_message(Peer(session.transport_key), plaintext[wire.SEQUENCE_BYTES :])
-            return
-        if is_fresh:
-            self._sessions.restore_replay_window(session)
-        elif self._replay_guard.try_hold_datagram(session, data, address, plaintext):
-            return
-        self._receive_plaintext(session, is_registered, data, address, plaintext)
-        held_datagrams, session.held_datagrams = session.held_datagrams, {}
-        for (held_data, source), held_plaintext in held_datagrams.items():
-            if source == address:
-                self._receive_plaintext(session, is_registered, held_data, source, held_plaintext)
-        if not is_fresh:
-            session.reject_earlier_sequences()
+            if is_new:
+                self._handshaker.flush_messages(session, address)
+        else:
+            self._counters["unauthenticated_bytes"] += byte_count
+            self._handshaker.send_reset(data, address)
 
     def _receive_plain_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
         if not data and (session := self._paths.handle_keepalive(address)):
@@ -303,8 +273,6 @@ class Endpoint:
                 payload = self._add_fragment(message, fragment, byte_count)
             elif not session.accept_sequence(sequence):
                 self._discard_duplicate(session, is_fragment, byte_count)
-                if kind != Kind.RESYNC and not (fragment and fragment.fragment_index):
-                    self._send_resync(session, address, sequence)
             else:
                 self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
                 if fragment:
@@ -343,9 +311,8 @@ class Endpoint:
         self.budget.exclude_dropped(byte_count)
 
     def _send_report(self, session: Session, address: Address, sequence: int, fragment: wire.Fragment) -> None:
-        if (sequence, fragment.fragment_index) > session.reported_fragment:
-            session.reported_fragment = sequence, fragment.fragment_index
-            fragment_id = wire.compute_fragment_id(*session.reported_fragment)
+        if session.try_record_report(sequence, fragment.fragment_index):
+            fragment_id = wire.compute_fragment_id(sequence, fragment.fragment_index)
             report = wire.Report(fragment_id, session.received_fragment_count, self._clock.time())
             self._send_maintenance(session, address, Kind.REPORT, wire.encode_report(report))
 
@@ -423,6 +390,33 @@ class Endpoint:
     def _has_short_queue(self) -> bool:
         return self.get_queued_bytes(Priority.CONTROL) <= _MAX_PATH_QUEUE_SECONDS * self.uplink_bytes_per_second
 
+    # HandshakeHost
+
+    def send_handshake(self, session: Session, address: Address | None, data: bytes, is_funded: bool) -> bool:
+        if address is None:
+            return self._relay.send_datagram(session, data)
+        if not (is_funded or self._has_short_queue()):
+            return False
+        return self._send_maintenance(session, address, Kind.HANDSHAKE, data, is_funded) > 0
+
+    def get_introduction(self, session: Session) -> bytes | None:
+        return self._introduction if session.is_key_unknown or self._needs_introduction(session) else None
+
+    def admit_initiation(self, initiation: Initiation, byte_count: int) -> bool:
+        """A ticket registers a newcomer even if a flood of new keys has spent their shared quota."""
+        session = initiation.session
+        if initiation.ticket and not self._sessions.is_registered(session.transport_key):
+            self._on_over_quota_message(Peer(session.transport_key), initiation.ticket)
+        is_known = session.is_locally_initiated or self._sessions.is_registered(session.transport_key)
+        return self._meter.try_spend_quota(session, is_known, byte_count)
+
+    def handle_peer_restart(self, session: Session) -> None:
+        session.introduction_time = -math.inf
+
+    def submit_message(self, message: OutboundMessage) -> None:
+        if not self._relay.try_send_message(message):
+            self._paths.submit_message(message)
+
     # PathSender
 
     def queue_message(self, message: OutboundMessage) -> None:
@@ -437,7 +431,9 @@ class Endpoint:
     def send_path_message(
         self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
     ) -> int:
-        if not self._has_short_queue():
+        if self._handshaker.needs_handshake(session, message):
+            return self._handshaker.defer_message(session, address, message, max_bytes)
+        if not self._has_short_queue() and not isinstance(message, Confirmation):
             return 0  # The peer would have asked another node by the time that this arrived.
         is_request = isinstance(message, Lookup | DialRequest | AddressRecord)
         if is_request and self._flow_control.is_throttled(session, TrafficAccount.TRANSPORT):
@@ -445,7 +441,9 @@ class Endpoint:
         if isinstance(message, Lookup) and (introduction := self._create_introduction(session)):
             self._paths.submit_message(introduction)
         body = msgspec.msgpack.encode(message)
-        return self._send_maintenance(session, address, Kind.PATH, body, isinstance(message, Throttle), max_bytes)
+        return self._send_maintenance(
+            session, address, Kind.PATH, body, isinstance(message, Throttle | Confirmation), max_bytes
+        )
 
     def send_datagram(self, data: bytes, address: Address) -> None:
         if self._try_charge_plain_datagram(data, address):
@@ -469,15 +467,6 @@ class Endpoint:
         self.sent_bytes += is_charged * byte_count
         return is_charged
 
-    def _send_resync(self, session: Session, address: Address, sequence: int) -> None:
-        now = self._clock.time()
-        if now >= session.next_resync_time and self._meter.try_count_replay_reply(session, sequence):
-            session.next_resync_time = now + _RESYNC_INTERVAL_SECONDS
-            body = session.highest_sequence.to_bytes(wire.SEQUENCE_BYTES)
-            self._send_maintenance(session, address, Kind.RESYNC, body)
-            if session.path.attempt_count and self.address_book.is_public_address(session.transport_key, address):
-                self._paths.challenge_addresses(session, [address])  # The discarded datagram may be its Response.
-
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.path.address:
             is_requested = message.admission is Admission.REQUESTED
@@ -496,9 +485,7 @@ class Endpoint:
         max_bytes: float = math.inf,
     ) -> int:
         """Return the IP bytes that were queued."""
-        is_introducing = session.explicit_introduction_time > session.path.receive_time
-        introduce = kind is Kind.PATH and (is_introducing or self._needs_introduction(session))
-        message = OutboundMessage(session, kind, body, Priority.CONTROL, None, introduce)
+        message = OutboundMessage(session, kind, body, Priority.CONTROL, None)
         message.set_route(address, self._limits.datagram_bytes)
         if message.get_wire_bytes() > max_bytes:
             return 0
@@ -516,13 +503,18 @@ class Endpoint:
         if now < session.introduction_time + _INTRODUCTION_INTERVAL_SECONDS * (10 if is_probably_known else 1):
             return None
         session.introduction_time = now
-        return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None, introduce=True)
+        return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None)
 
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
-        if index == 0 and not is_repair:
-            message.sequence = message.session.allocate_sequence(self.get_sequence_time())
-        if message.sequence is None:
+        if message.kind is Kind.HANDSHAKE:
+            self._transmit_datagram(message, message.payload)
             return
+        is_first = index == 0 and not is_repair
+        if is_first:
+            message.sequence = message.session.allocate_sequence()
+        if message.sequence is None or (keys := message.session.keys) is None:
+            return
+        kind: Kind
         kind, body, session, requests_report = message.kind, message.payload, message.session, False
         if message.fragment_count > 1:
             kind, body = wire.encode_fragment(body, index, message.fragment_count, is_repair)
@@ -536,12 +528,17 @@ class Endpoint:
                 requests_report = self._congestion.record_fragment(
                     session.flow, fragment_id, remaining_count, self._clock.time()
                 )
-        header = wire.encode_header(kind, self.transport_key, message.introduce, requests_report)
+        header = wire.encode_header(kind, self.transport_key, requests_report)
         plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + body
-        data = wire.encrypt_datagram(message.session.send_cipher, header, plaintext)
+        data = wire.encrypt_datagram(keys.send_cipher, header, plaintext)
         path = message.session.path
         if message.kind is Kind.MESSAGE and path.address and path.address in path.validated_addresses:
             message.address = path.address  # The peer may have moved while the message was queued.
+        self._transmit_datagram(message, data)
+        if is_first:
+            self._handshaker.record_departure(message, message.address)
+
+    def _transmit_datagram(self, message: OutboundMessage, data: bytes) -> None:
         self.sent_bytes += wire.count_ip_bytes(data, message.address)
         self._socket.send_datagram(data, message.address)
         self._paths.record_departure(message, len(data))

@@ -81,7 +81,7 @@ class Transport(Protocol):
     def send_message(
         self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False
     ) -> None:
-        """Queue a message. `introduce` adds the sender's whole key, for a receiver that may not know it."""
+        """Queue a message. With `introduce`, a handshake carries the whole key, which the receiver may not know."""
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
         """Return whether a peer has asked for no requests of `account`."""

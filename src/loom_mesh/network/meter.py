@@ -13,7 +13,6 @@ _MAX_GRANTS_PER_PEER = 1024
 _MAX_PATH_REQUESTS = 16  # Of one peer in one window, once half of the TRANSPORT account is spent.
 # This last share of that account pays for no dial-back, and only for lookups among a peer's first requests.
 _RESERVED_SHARE, _MAX_RESERVED_REQUESTS = 0.25, 6
-_MAX_REPLAY_REPLIES = 8  # In one window, to all peers together.
 _MIN_KEEPALIVE_COUNT, _KEEPALIVE_INTERVAL_SECONDS = 3, 10.0  # Their sum bounds an honest peer's keepalives in a window.
 
 
@@ -29,7 +28,7 @@ class Meter:
     def __init__(self, clock: Clock, limits: TransportLimits, budget: TrafficBudget) -> None:
         self._clock, self._limits, self._budget = clock, limits, budget
         self._window_index = self._budget_window_index = -1
-        self._end_time, self._unregistered_bytes, self._replay_reply_count = -math.inf, 0, 0
+        self._end_time, self._unregistered_bytes = -math.inf, 0
 
     def add_grant(self, session: Session, byte_count: int) -> None:
         self._expire_grants(session)
@@ -84,14 +83,6 @@ class Meter:
             return isinstance(request, Lookup) and session.path_request_count <= _MAX_RESERVED_REQUESTS
         return session.path_request_count <= _MAX_PATH_REQUESTS or spent_share <= 0.5
 
-    def try_count_replay_reply(self, session: Session, sequence: int) -> bool:
-        """Return whether a possible replay may get a reply. The numbers of a live sender rise, so it needs no quota."""
-        if session.record_suspect_sequence(sequence):
-            return True
-        self._renew_quotas()
-        self._replay_reply_count += 1
-        return self._replay_reply_count <= _MAX_REPLAY_REPLIES
-
     def try_spend_unregistered_quota(self, byte_count: int) -> bool:
         """All unregistered peers share this quota, for both directions."""
         self._renew_quotas()
@@ -109,7 +100,7 @@ class Meter:
         now = self._clock.time()
         if now >= self._end_time or self._budget_window_index != self._budget.window_index:
             self._budget_window_index, self._end_time = self._budget.window_index, now + self._limits.window_seconds
-            self._window_index, self._unregistered_bytes, self._replay_reply_count = self._window_index + 1, 0, 0
+            self._window_index, self._unregistered_bytes = self._window_index + 1, 0
 
     def _expire_grants(self, session: Session) -> None:
         now = self._clock.time()

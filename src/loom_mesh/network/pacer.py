@@ -28,7 +28,6 @@ class OutboundMessage:
     payload: bytes
     priority: Priority
     tag: Hashable
-    introduce: bool
     address: Address = ("", 0)
     fragment_count: int = 1
     overhead_bytes: int = 0  # Per datagram, at IP level.
@@ -38,11 +37,16 @@ class OutboundMessage:
     repair_count: int = 0
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
+    is_copy: bool = False
+
+    def create_copy(self) -> "OutboundMessage":
+        return OutboundMessage(self.session, self.kind, self.payload, self.priority, self.tag, is_copy=True)
 
     def set_route(self, address: Address, datagram_bytes: int) -> None:
-        self.address = address
-        self.fragment_count = count_fragments(len(self.payload), datagram_bytes, self.introduce)
-        self.overhead_bytes = get_ip_header_bytes(address) + compute_overhead_bytes(self.fragment_count, self.introduce)
+        self.address, self.overhead_bytes = address, get_ip_header_bytes(address)
+        if self.kind is not Kind.HANDSHAKE:  # Its payload is the whole datagram.
+            self.fragment_count = count_fragments(len(self.payload), datagram_bytes)
+            self.overhead_bytes += compute_overhead_bytes(self.fragment_count)
 
     def get_wire_bytes(self) -> int:
         return len(self.payload) + self.fragment_count * self.overhead_bytes

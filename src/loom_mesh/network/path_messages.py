@@ -9,7 +9,8 @@ from loom_mesh.chain.reachability import Reachability
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.wire import KEY_BYTES, MalformedDatagramError
+from loom_mesh.network.cipher import KEY_BYTES
+from loom_mesh.network.wire import MalformedDatagramError
 
 TOKEN_BYTES = 4
 
@@ -96,8 +97,21 @@ class Throttle(PathStruct, frozen=True, tag=8):
     seconds: Number
 
 
+class Confirmation(PathStruct, frozen=True, tag=12):
+    """Completes a handshake that no other message follows."""
+
+
 PathMessage: TypeAlias = (
-    AddressRecord | RecordStored | Challenge | Response | Lookup | LookupReply | Connect | DialRequest | Throttle
+    AddressRecord
+    | RecordStored
+    | Challenge
+    | Response
+    | Lookup
+    | LookupReply
+    | Connect
+    | DialRequest
+    | Throttle
+    | Confirmation
 )
 
 _DECODER: msgspec.msgpack.Decoder[PathMessage] = msgspec.msgpack.Decoder(PathMessage)

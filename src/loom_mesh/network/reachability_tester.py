@@ -56,7 +56,7 @@ class ReachabilityTester:
         self.advertised_address: Address | None = None
         self.is_outbound_only = False  # Set by a volunteer who wants none of a public node's roles.
         self._paths, self._book = paths, paths.book
-        self._random = random.Random(paths.book.key.transport_secret + b"%f" % paths.sender.get_sequence_time())
+        self._random = random.Random(paths.book.key.transport_secret + b"%f" % paths.sender.get_wall_time())
         self._test: _Test | None = None
         self._next_time = -math.inf
         self._failure_count = 0
@@ -89,16 +89,27 @@ class ReachabilityTester:
         if self._test:
             if message.token == self._test.token and source in self._test.helper_addresses:
                 self._test.observations[self._book.policy.get_family(address)][source] = address
-        elif self._paths.probed_key and key not in self._reporter_keys and self._is_remote_member(session):
-            self._reporter_keys.add(key)
-            self.request_test()
-        elif address not in self._known_addresses and key not in self._reporter_keys:
+                self._test.dial_time = self._paths.clock.time() + self._paths.timeout_seconds / 3
+        elif (
+            not self.record_contact(session) and address not in self._known_addresses and key not in self._reporter_keys
+        ):
             is_known_host = any(address[0] == host for host, _ in self._known_addresses)
             is_unexpected = not is_known_host or self._book.get_own_level(address) == PUNCHABLE
             if is_unexpected and key in self._book.get_peer_table().entries:
                 self._reporter_keys.add(key)
                 self.request_test()
                 self.continue_test()
+
+    def record_contact(self, session: Session) -> bool:
+        """A path has opened. Return whether it starts a test, as a member behind NAT that was sought as a helper."""
+        key = session.transport_key
+        if self._test or not self._paths.probed_key or key in self._reporter_keys:
+            return False
+        if not self._is_remote_member(session):
+            return False
+        self._reporter_keys.add(key)
+        self.request_test()
+        return True
 
     def handle_dial(self, data: bytes, source: Address) -> bool:
         """Return whether `data` is one of the first `_MAX_DIAL_COUNT` dial-back datagrams of the current test."""
@@ -286,7 +297,7 @@ class ReachabilityTester:
         if previous and (previous.reachability, previous.addresses) == (reachability, addresses):
             return
         self._reporter_keys.clear()
-        number = int(paths.sender.get_sequence_time()) % _RECORD_NUMBER_MODULUS
+        number = int(paths.sender.get_wall_time()) % _RECORD_NUMBER_MODULUS
         self._book.sign_own_record(number, reachability, addresses)
         if previous and previous.addresses.primary != addresses.primary:
             paths.reset_paths()

@@ -5,29 +5,36 @@ relay forwards a datagram that is encrypted for its target, so it can drop or de
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network import wire
+from loom_mesh.network.handshakes import Handshaker
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.pacer import OutboundMessage
-from loom_mesh.network.paths import MAPPING_SECONDS, PathManager
+from loom_mesh.network.paths import MAPPING_SECONDS, MAX_WAIT_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind
 
-# An envelope is this byte, which starts no MessagePack value, the target's key prefix, and a MESSAGE datagram.
+# An envelope is this byte, which starts no MessagePack value, the target's key prefix, and a datagram.
 _ENVELOPE_MARKER = b"\xc1"
 _DATAGRAM_OFFSET = len(_ENVELOPE_MARKER) + KEY_PREFIX_BYTES
 _FAILED_ATTEMPT_COUNT = 4
+_MAX_WAITING_MESSAGES = 256
 # Members finalize the block that registers the relay at different times, and those that lack it still send envelopes.
 _TRANSITION_SECONDS = 600.0
 
 
 class MessageRelay:
-    def __init__(self, paths: PathManager, datagram_bytes: int, has_short_queue: Callable[[], bool]) -> None:
+    def __init__(
+        self, paths: PathManager, handshaker: Handshaker, datagram_bytes: int, has_short_queue: Callable[[], bool]
+    ) -> None:
         """Only `has_short_queue` and the inbound quota of each member bound what this node forwards."""
-        self._has_short_queue = has_short_queue
+        self._handshaker, self._has_short_queue = handshaker, has_short_queue
+        self._waiting: deque[tuple[float, OutboundMessage]] = deque(maxlen=_MAX_WAITING_MESSAGES)  # For a handshake.
+        self._current_relay: Session | None = None  # Of the envelope that is being handled. It carries the replies.
         self._envelope_time = -math.inf  # Of the latest one that arrived while no registered public node answered.
         self._reply_paths: dict[bytes, tuple[Session, float]] = {}  # By author, the relay and time of its last message.
         self._paths, self._book, self._sessions, self._datagram_bytes = (
@@ -53,21 +60,36 @@ class MessageRelay:
         keys = (key for key in self._book.list_substitute_directory_keys() if key not in entries)
         return next(filter(self._paths.is_active, filter(None, map(self._sessions.get_session, keys))), None)
 
-    def try_send_message(self, target: Session, payload: bytes, priority: Priority) -> bool:
+    def try_send_message(self, message: OutboundMessage) -> bool:
         """Return False if the message must take the direct path."""
-        if self._paths.find_address(target) or (relay := self.find_relay(target.transport_key)) is None:
+        target = message.session
+        if self._paths.find_address(target) or self.find_relay(target.transport_key) is None:
             return False
         if target.path.attempt_count:  # The relay may have been unable to introduce the two before.
             self._paths.attempt_connection(target)
-        if (sequence := target.allocate_sequence(self._paths.sender.get_sequence_time())) is not None:
-            header = wire.encode_header(Kind.MESSAGE, self._book.key.transport_key, introduce=False)
-            datagram = wire.encrypt_datagram(
-                target.send_cipher, header, sequence.to_bytes(wire.SEQUENCE_BYTES) + payload
-            )
+        if target.keys is None:
+            self._waiting.append((self._paths.clock.time() + MAX_WAIT_SECONDS, message))
+            self._handshaker.start_handshake(target, None, is_funded=True)
+        else:
+            self._encrypt_message(message)
+        return True
+
+    def send_datagram(self, target: Session, datagram: bytes, priority: Priority = Priority.CONTROL) -> bool:
+        if relay := self._current_relay or self.find_relay(target.transport_key):
             self._submit_envelope(
                 relay, _ENVELOPE_MARKER + target.transport_key[:KEY_PREFIX_BYTES] + datagram, priority
             )
-        return True
+        return relay is not None
+
+    def _encrypt_message(self, message: OutboundMessage) -> None:
+        target, message.sequence = message.session, message.session.allocate_sequence()
+        if target.keys and message.sequence is not None:
+            header = wire.encode_header(message.kind, self._book.key.transport_key)
+            plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + message.payload
+            self.send_datagram(
+                target, wire.encrypt_datagram(target.keys.send_cipher, header, plaintext), message.priority
+            )
+            self._handshaker.record_departure(message, None)
 
     def is_envelope(self, payload: bytes) -> bool:
         return payload.startswith(_ENVELOPE_MARKER) and (
@@ -82,8 +104,10 @@ class MessageRelay:
         own_key, now = self._book.key.transport_key, self._paths.clock.time()
         self._envelope_time = now if self._book.lacks_public_nodes else self._envelope_time
         if prefix == own_key[:KEY_PREFIX_BYTES]:
-            if self._may_relay(sender.transport_key) and (opened := self._open_datagram(envelope[_DATAGRAM_OFFSET:])):
-                self._reply_paths[opened[0]] = sender, now
+            if self._may_relay(sender.transport_key):
+                self._current_relay = sender
+                opened = self._open_datagram(sender, envelope[_DATAGRAM_OFFSET:])
+                self._current_relay = None
                 return opened
         elif sender.transport_key in table.entries and self._may_relay(own_key):
             byte_count = wire.compute_wire_bytes(len(envelope), self._datagram_bytes)
@@ -99,20 +123,42 @@ class MessageRelay:
         return transport_key not in table.entries or table.is_public_node(transport_key)
 
     def _submit_envelope(self, receiver: Session, envelope: bytes, priority: Priority) -> None:
-        self._paths.submit_message(OutboundMessage(receiver, Kind.MESSAGE, envelope, priority, None, False))
+        self._paths.submit_message(OutboundMessage(receiver, Kind.MESSAGE, envelope, priority, None))
 
-    def _open_datagram(self, datagram: bytes) -> tuple[bytes, bytes] | None:
-        """The datagram shares the replay window of the direct path. It has no source address, so it changes no path."""
-        if not datagram or datagram[0] & (wire.KIND_MASK | wire.INTRODUCE_FLAG) != Kind.MESSAGE:
+    def _open_datagram(self, relay: Session, datagram: bytes) -> tuple[bytes, bytes] | None:
+        """The datagram shares the keys and the replay window of the direct path, but changes no address."""
+        if wire.is_handshake(datagram):
+            if self._handshaker.handle_datagram(datagram, None):
+                self._release_messages()
             return None
-        if (decrypted := self._sessions.decrypt_datagram(datagram, "relay")) is None:
+        if not wire.is_encrypted(datagram):
             return None
-        author, is_registered, plaintext = decrypted
-        sequence, is_first = wire.decode_sequence(plaintext), not author.received_mask
-        if not is_registered or (is_first and not self._sessions.is_fresh(author, sequence, ("", 0), is_public=True)):
+        if (decrypted := self._sessions.decrypt_datagram(datagram)) is None:
+            for key in self._book.get_peer_table().find_keys(datagram[1 : wire.HEADER_BYTES]):
+                if author := self._sessions.accept_session(key, relay.transport_key.hex()):
+                    self.send_datagram(author, wire.encode_reset(datagram))
             return None
-        if not author.accept_sequence(sequence):
+        author, keys, is_registered, plaintext = decrypted
+        if not is_registered:
             return None
-        if is_first:
-            author.reject_earlier_sequences()
-        return author.transport_key, plaintext[wire.SEQUENCE_BYTES :]
+        is_new = not keys.is_confirmed
+        if is_new:
+            self._handshaker.adopt_keys(author, keys, None)
+        if not author.accept_sequence(wire.decode_sequence(plaintext)):
+            return None
+        self._reply_paths[author.transport_key] = relay, self._paths.clock.time()
+        if is_new:
+            self._handshaker.flush_messages(author, None)
+            self._release_messages()
+        is_message = datagram[0] & wire.KIND_MASK == Kind.MESSAGE
+        return (author.transport_key, plaintext[wire.SEQUENCE_BYTES :]) if is_message else None
+
+    def _release_messages(self) -> None:
+        for _ in range(len(self._waiting)):
+            expiry_time, message = entry = self._waiting.popleft()
+            if self._paths.clock.time() >= expiry_time:
+                continue
+            if message.session.keys:
+                self._encrypt_message(message)
+            else:
+                self._waiting.append(entry)

@@ -1,46 +1,62 @@
 """Per-peer state, replay detection, and the bounded table that maps a datagram to its sender.
 
-Sequence numbers count the messages to one peer, are the nonces, and are compared in serial arithmetic (RFC 1982). They
-follow the sender's sequence clock: a session starts at its reading, and never leads it by more than
-`MAX_SEQUENCE_LEAD_SECONDS`. So no number repeats if each process starts that far ahead of the previous one's last
-reading. If the stored reading is lost and the wall clock was set back, the receiver's RESYNC moves the sender ahead.
+Sequence numbers count the messages to one peer from a random start, are the nonces, and are compared in serial
+arithmetic (RFC 1982). Each handshake yields new keys, which are replaced long before a number repeats.
 """
 
 import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
-from loom_mesh.network import wire
-from loom_mesh.network.cipher import TAG_BYTES, Cipher
+from loom_mesh.network import noise, wire
+from loom_mesh.network.cipher import Cipher, CipherSuite
 from loom_mesh.network.congestion import PeerFlow
-from loom_mesh.network.interface import Address, Timer
+from loom_mesh.network.interface import Address, Clock, Timer
+from loom_mesh.network.path_messages import PathMessage
 from loom_mesh.network.path_mtu import PathMtu
 
 MAX_KNOWN_SESSIONS = 16_384
 MAX_UNSOLICITED_SESSIONS = 256
-MAX_SEQUENCE_LEAD_SECONDS = 30
 MAX_INTRODUCTIONS_PER_SECOND = 256  # Each costs a key exchange of about 0.1 ms.
 MAX_INTRODUCTIONS_PER_HOST = 32  # In one second.
+SESSION_ID_BYTES = 3
+KEY_LIFETIME_SECONDS = 3600.0  # Plus up to half as much, so that the paths of a mesh's start do not rekey together.
 _SEQUENCE_MODULUS = 1 << 8 * wire.SEQUENCE_BYTES
-_SEQUENCES_PER_SECOND = 4096  # The number space lasts 8.5 years.
-_GENERATION_SEQUENCES = 1 << 24  # These share an AES key, so keys rotate every 68 minutes.
-_RESYNC_MEMORY_SECONDS = 600.0
+_MAX_KEYS = 3  # Confirmed ones of one session, and as many unconfirmed ones.
+MAX_MESSAGES_PER_KEY = _SEQUENCE_MODULUS // 8  # The numbers under `_MAX_KEYS` keys span less than half of the modulus.
+_CONFLICT_MEMORY_SECONDS = 600.0
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
+_PROLOGUE = b"loom-mesh transport"
 
 
 def _subtract_sequences(left: int, right: int) -> int:
     return (left - right + _SEQUENCE_MODULUS // 2) % _SEQUENCE_MODULUS - _SEQUENCE_MODULUS // 2
 
 
-class StoredSequence(NamedTuple):
-    sequence: int
-    source: Address | None
+@dataclass(slots=True, eq=False)
+class SessionKeys:
+    """The result of one handshake."""
+
+    send_cipher: Cipher
+    receive_cipher: Cipher
+    peer_session_id: int  # Another one means that the peer has lost its state.
+    peer_start_time: float  # By then, the peer had its present state, or none.
+    peer_datagram_bytes: int  # Not zero if larger datagrams do not reach the peer.
+    address: Address | None  # This node sent its handshake datagram there.
+    creation_time: float
+    is_confirmed: bool = False
+    sent_count: int = 0
+    rekey_count: int = 0  # Recent handshakes that were to replace these keys, or earlier ones of the same process.
+    next_rekey_time: float = -math.inf
+
+    def is_expired(self, now: float) -> bool:
+        lifetime_seconds = KEY_LIFETIME_SECONDS * (1 + self.peer_session_id % 256 / 512)
+        return now > self.creation_time + lifetime_seconds or 2 * self.sent_count > MAX_MESSAGES_PER_KEY
 
 
 @dataclass(slots=True)
@@ -74,21 +90,23 @@ class Path:
 @dataclass(slots=True, eq=False)
 class Session:
     transport_key: bytes
-    send_cipher: Cipher
-    receive_cipher: Cipher
-    next_count: int  # On the scale of the sequence clock.
-    sequence_offset: int = 0  # What RESYNC datagrams have added.
+    pair: noise.Pair
+    session_id: int
+    next_sequence: int
     is_locally_initiated: bool = False
+    keys: SessionKeys | None = None  # For sending.
+    receive_keys: tuple[SessionKeys, ...] = ()  # The most recently used first, and the unconfirmed ones last.
     highest_sequence: int = 0
     received_mask: int = 0  # Bit i: `highest_sequence - i` was received.
-    next_resync_time: float = float("-inf")
     introduction_time: float = -math.inf
-    explicit_introduction_time: float = -math.inf  # Until the peer sends again, path messages carry this node's key.
-    resync_count: int = 0  # Recent RESYNC datagrams that named a number which this process had not used...
-    resync_time: float = -math.inf  # ...and when the latest arrived.
-    suspect_sequence: int | None = None  # The highest number of a possible replay that got a reply.
-    held_datagrams: dict[tuple[bytes, Address], bytes] = field(default_factory=dict)  # Plaintexts; see `ReplayGuard`.
-    held_challenge: tuple[Address | None, float] = (None, -math.inf)  # The address and time of the latest for them.
+    is_key_unknown: bool = False  # The peer may not know this node's key, so initiations carry all of it.
+    initiation_times: dict[Address | None, float] = field(default_factory=dict)  # Of the unanswered ones.
+    answered_key_prefixes: tuple[bytes, ...] = ()  # Of the ephemeral keys in the peer's latest initiations.
+    response_window: tuple[int, int] | None = None  # Of the latest response.
+    deferred_messages: dict[tuple[Address, PathMessage], float] = field(default_factory=dict)  # With expiry times.
+    retransmission_time: float = math.inf  # The peer's new process could not decrypt the messages since then.
+    conflict_count: int = 0  # Recent handshakes in which the peer had keys of another process with this node's key...
+    conflict_time: float = -math.inf  # ...and the time of the latest.
     path: Path = field(default_factory=Path)
 
     window_index: int = -1
@@ -102,38 +120,65 @@ class Session:
 
     flow: PeerFlow | None = None  # Created for the first fragmented message.
     received_fragment_count: int = 0  # First transmissions only.
-    reported_fragment: tuple[int, int] = (-1, 0)  # The sequence number and index of the latest one reported.
+    reported_fragment: tuple[int, int] | None = None  # The sequence number and index of the latest one reported.
     expected_duplicate_count: int = 0  # A fragment that a NACK has named may arrive twice.
     inbound_progress_bytes: int = 0
     fragment_interval_seconds: float | None = None
     repair_seconds: float = 0.15  # From a NACK to the first fragment that it asked for.
     reorder_seconds: float = 0.02  # How long a skipped fragment may still arrive by itself.
 
-    def allocate_sequence(self, sequence_time: float) -> int | None:
-        """Return None if messages have outrun the sequence clock."""
-        clock_count = int(sequence_time * _SEQUENCES_PER_SECOND)
-        count = max(self.next_count, clock_count - clock_count % _GENERATION_SEQUENCES)
-        if count >= clock_count + MAX_SEQUENCE_LEAD_SECONDS * _SEQUENCES_PER_SECOND:
+    def allocate_sequence(self) -> int | None:
+        """Return None without keys, or if no handshake has replaced them in time."""
+        if self.keys is None or self.keys.sent_count >= MAX_MESSAGES_PER_KEY:
             return None
-        self.next_count = count + 1
-        return (count + self.sequence_offset) % _SEQUENCE_MODULUS
+        self.keys.sent_count += 1
+        self.next_sequence = (self.next_sequence + 1) % _SEQUENCE_MODULUS
+        return self.next_sequence
 
-    def advance_sequence(self, used_sequence: int, now: float) -> None:
-        """Skip past the peer's replay window, so that another process with this key gets a RESYNC in turn."""
-        distance = _subtract_sequences(used_sequence, self.next_count + self.sequence_offset)
-        if distance >= 0:
-            self.resync_count = self.resync_count + 1 if now < self.resync_time + _RESYNC_MEMORY_SECONDS else 1
-            self.resync_time = now
-            self.sequence_offset += distance + 2 * _REPLAY_WINDOW
+    def add_unconfirmed_keys(self, keys: SessionKeys) -> None:
+        unconfirmed = [keys, *(item for item in self.receive_keys if not item.is_confirmed)]
+        self.receive_keys = (*(item for item in self.receive_keys if item.is_confirmed), *unconfirmed[:_MAX_KEYS])
 
-    def record_suspect_sequence(self, sequence: int) -> bool:
-        """Return whether `sequence` is higher than in every earlier call."""
-        if is_highest := self.suspect_sequence is None or _subtract_sequences(sequence, self.suspect_sequence) > 0:
-            self.suspect_sequence = sequence
-        return is_highest
+    def confirm_keys(self, keys: SessionKeys) -> None:
+        """Send with `keys`. Earlier ones of the same process still decrypt: both sides may have initiated at once."""
+        if self.keys and self.keys.peer_session_id != keys.peer_session_id:
+            self.received_mask, self.reported_fragment = 0, None
+        others = [
+            item
+            for item in self.receive_keys
+            if item is not keys
+            and (
+                item.peer_session_id == keys.peer_session_id
+                or (not item.is_confirmed and item.creation_time > keys.creation_time)
+            )
+        ]
+        confirmed = [keys, *(item for item in others if item.is_confirmed)]
+        self.receive_keys = (*confirmed[:_MAX_KEYS], *(item for item in others if not item.is_confirmed))
+        self.keys, keys.is_confirmed = keys, True
 
-    def reject_earlier_sequences(self) -> None:
-        self.received_mask = _REPLAY_MASK
+    def decrypt_datagram(self, data: bytes) -> tuple[SessionKeys, bytes] | None:
+        for keys in self.receive_keys:
+            try:
+                plaintext = wire.decrypt_datagram(keys.receive_cipher, data)
+            except InvalidTag:
+                continue
+            if keys.is_confirmed and keys is not self.receive_keys[0]:
+                self.receive_keys = (keys, *(item for item in self.receive_keys if item is not keys))
+            return keys, plaintext
+        return None
+
+    def record_conflict(self, now: float) -> None:
+        self.conflict_count = self.conflict_count + 1 if now < self.conflict_time + _CONFLICT_MEMORY_SECONDS else 1
+        self.conflict_time = now
+
+    def try_record_report(self, sequence: int, fragment_index: int) -> bool:
+        """Return whether this fragment is later than the latest one reported."""
+        if self.reported_fragment:
+            reported_sequence, reported_index = self.reported_fragment
+            if (_subtract_sequences(sequence, reported_sequence), fragment_index) <= (0, reported_index):
+                return False
+        self.reported_fragment = sequence, fragment_index
+        return True
 
     def accept_sequence(self, sequence: int) -> bool:
         """Record a message's sequence number. Return False if it was seen before or is too old to tell."""
@@ -153,19 +198,19 @@ class SessionTable:
 
     def __init__(
         self,
-        create_ciphers: Callable[[bytes], tuple[Cipher, Cipher]],
+        clock: Clock,
+        suite: CipherSuite,
+        secret_key: bytes,
+        run_id: bytes,
         find_transport_keys: Callable[[bytes], Sequence[bytes]],
-        get_sequence_time: Callable[[], float],
     ) -> None:
-        self._create_ciphers = create_ciphers
+        self._clock, self._suite, self._prologue = clock, suite, _PROLOGUE + run_id
+        self._static_key_pair = suite.load_key_pair(secret_key)
         self._find_transport_keys = find_transport_keys
-        self._get_sequence_time = get_sequence_time
         self._known: OrderedDict[bytes, Session] = OrderedDict()
         self._unsolicited: OrderedDict[bytes, Session] = OrderedDict()
         self._keys_by_prefix: dict[bytes, list[bytes]] = {}
-        self._evicted_count = int(get_sequence_time() * _SEQUENCES_PER_SECOND)  # Evicted sessions used lower counts.
-        self._memory_start_time = get_sequence_time()  # Since then, no known session has been lost.
-        self.stored_sequences: dict[bytes, StoredSequence] | None = None  # The previous process's `list_sequences`.
+        self.memory_start_time = clock.time()  # Since then, no keys have been lost.
         self._introduction_second = self._introduction_count = 0
         self._introductions_by_host: Counter[str] = Counter()
 
@@ -178,31 +223,8 @@ class SessionTable:
     def is_registered(self, transport_key: bytes) -> bool:
         return transport_key in self._find_transport_keys(transport_key[:KEY_PREFIX_BYTES])
 
-    def is_fresh(self, session: Session, sequence: int, source: Address, is_public: bool) -> bool:
-        """Return whether a session's first `sequence` needs no challenge. `is_public`: the peer lists `source`."""
-        if self.stored_sequences and (stored := self.stored_sequences.get(session.transport_key)):
-            return _subtract_sequences(sequence, stored.sequence) > 0 and (is_public or source == stored.source)
-        if self.stored_sequences is not None and is_public:
-            return True
-        return self._is_sent_since(sequence, self._memory_start_time)
-
-    def list_sequences(self) -> dict[bytes, StoredSequence]:
-        """Return each peer's highest number by key, for the next process."""
-        sequences = dict(self.stored_sequences or {})
-        for key, session in self._known.items():
-            if session.received_mask:
-                sequences.pop(key, None)
-                sequences[key] = StoredSequence(session.highest_sequence, session.path.address)
-        return dict(list(sequences.items())[-MAX_KNOWN_SESSIONS:])
-
-    def restore_replay_window(self, session: Session) -> None:
-        if self.stored_sequences and (stored := self.stored_sequences.get(session.transport_key)):
-            session.highest_sequence = stored.sequence
-            session.reject_earlier_sequences()
-
-    def _is_sent_since(self, sequence: int, sequence_time: float) -> bool:
-        clock_count = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND)
-        return clock_count + _subtract_sequences(sequence, clock_count) >= int(sequence_time * _SEQUENCES_PER_SECOND)
+    def has_keys(self, transport_key: bytes) -> bool:
+        return (session := self.get_session(transport_key)) is not None and session.keys is not None
 
     def get_session(self, transport_key: bytes) -> Session | None:
         for table in (self._known, self._unsolicited):
@@ -228,38 +250,36 @@ class SessionTable:
             self._insert_session(session, is_known=is_registered)
         return session
 
-    def decrypt_datagram(self, data: bytes, source_host: str) -> tuple[Session, bool, bytes] | None:
-        """Return the sender's session, whether it is registered, and the plaintext; None if authentication fails."""
-        if not data or data[0] >> wire.VERSION_SHIFT != wire.VERSION:
-            return None
-        introduce = data[0] & wire.INTRODUCE_FLAG
-        header_bytes = 1 + (wire.KEY_BYTES if introduce else KEY_PREFIX_BYTES)
-        if len(data) < header_bytes + TAG_BYTES + wire.SEQUENCE_BYTES:
-            return None
-        header, prefix = data[:header_bytes], data[1 : 1 + KEY_PREFIX_BYTES]
+    def iterate_senders(self, key_or_prefix: bytes, source_host: str) -> Iterator[Session]:
+        """Yield the possible senders of an initiation. Pass the authentic one to `insert_sender`."""
+        prefix = key_or_prefix[:KEY_PREFIX_BYTES]
         registered_keys = self._find_transport_keys(prefix)
-        candidates = (header[1:],) if introduce else (*registered_keys, *self._keys_by_prefix.get(prefix, ()))
-        for transport_key in dict.fromkeys(candidates):
-            is_registered = transport_key in registered_keys
-            session = self.get_session(transport_key)
-            is_new = session is None
-            if is_new and (is_registered or self._try_count_introduction(source_host)):
-                session = self._create_session(transport_key)
-            if session is None:
-                continue
-            if is_registered and transport_key not in self._known:
-                self._insert_session(session, is_known=True)  # Even for a forged datagram: one exchange per member.
-            try:
-                plaintext = wire.decrypt_datagram(session.receive_cipher, header, data[header_bytes:])
-            except InvalidTag:
-                continue
-            if is_new and not is_registered:
-                self._insert_session(session, is_known=False)
-            return session, is_registered, plaintext
+        keys = (*registered_keys, *self._keys_by_prefix.get(prefix, ())) if prefix == key_or_prefix else [key_or_prefix]
+        for key in dict.fromkeys(keys):
+            if key in registered_keys:
+                session = self.accept_session(key, source_host)  # Even for a forgery: one key exchange per member.
+            elif (session := self.get_session(key)) is None and self._try_count_introduction(source_host):
+                session = self._create_session(key)
+            if session:
+                yield session
+
+    def insert_sender(self, session: Session) -> None:
+        if self.get_session(session.transport_key) is None:
+            self._insert_session(session, is_known=False)
+
+    def decrypt_datagram(self, data: bytes) -> tuple[Session, SessionKeys, bool, bytes] | None:
+        """Return the sender's session, the keys, whether it is registered, and the plaintext."""
+        prefix = data[1 : wire.HEADER_BYTES]
+        for key in self._keys_by_prefix.get(prefix, ()):
+            if (session := self.get_session(key)) and (decrypted := session.decrypt_datagram(data)):
+                is_registered = key in self._find_transport_keys(prefix)
+                if is_registered and key not in self._known:
+                    self._insert_session(session, is_known=True)
+                return session, decrypted[0], is_registered, decrypted[1]
         return None
 
     def _try_count_introduction(self, source_host: str) -> bool:
-        if (second := int(self._get_sequence_time())) != self._introduction_second:
+        if (second := int(self._clock.time())) != self._introduction_second:
             self._introduction_second, self._introduction_count = second, 0
             self._introductions_by_host.clear()
         if (
@@ -273,11 +293,12 @@ class SessionTable:
 
     def _create_session(self, transport_key: bytes) -> Session | None:
         try:
-            send_cipher, receive_cipher = self._create_ciphers(transport_key)
+            static_secret = self._static_key_pair.compute_shared_secret(transport_key)
         except ValueError:
             return None
-        first_count = int(self._get_sequence_time() * _SEQUENCES_PER_SECOND)
-        return Session(transport_key, send_cipher, receive_cipher, max(first_count, self._evicted_count))
+        pair = noise.Pair(self._suite, self._prologue, self._static_key_pair, transport_key, static_secret)
+        session_id = int.from_bytes(self._suite.generate_bytes(SESSION_ID_BYTES)) >> 1
+        return Session(transport_key, pair, session_id, int.from_bytes(self._suite.generate_bytes(wire.SEQUENCE_BYTES)))
 
     def _insert_session(self, session: Session, is_known: bool) -> None:
         key = session.transport_key
@@ -289,9 +310,8 @@ class SessionTable:
         table[key] = session
         if len(table) > capacity:
             evicted_key, evicted = table.popitem(last=False)
-            self._evicted_count = max(self._evicted_count, evicted.next_count)
-            if is_known:
-                self._memory_start_time = self._get_sequence_time()
+            if evicted.keys:
+                self.memory_start_time = self._clock.time()
             prefix = evicted_key[:KEY_PREFIX_BYTES]
             self._keys_by_prefix[prefix].remove(evicted_key)
             if not self._keys_by_prefix[prefix]:

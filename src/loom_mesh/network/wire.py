@@ -1,9 +1,11 @@
 """The datagram format. Integers are big-endian.
 
-header      version (3 bits), report, introduce (1 bit each), kind (3 bits); the sender's key prefix or whole key
-nonce       the message's sequence number (5 bytes); in a fragment, its index and the fragment count
+header      version (3 bits), report flag, an unused bit, kind (3 bits); the prefix of the sender's key
+nonce       the message's sequence number (3 bytes); in a fragment, its index and the fragment count
 encrypted   a body that depends on the kind
 tag         8 bytes; authenticates the header too
+
+`key_exchange` has the format of HANDSHAKE datagrams.
 """
 
 from collections.abc import Iterable
@@ -17,10 +19,9 @@ from loom_mesh.network.interface import Address
 VERSION = 4
 VERSION_SHIFT = 5
 REPORT_FLAG = 0x10  # The receiver of this fragment answers with a REPORT.
-INTRODUCE_FLAG = 0x08
 KIND_MASK = 0x07
-KEY_BYTES = 32
-SEQUENCE_BYTES = 5
+HEADER_BYTES = 1 + KEY_PREFIX_BYTES
+SEQUENCE_BYTES = 3
 IPV4_UDP_HEADER_BYTES = 28
 IPV6_UDP_HEADER_BYTES = 48
 REPORT_COUNT_MODULUS = 1 << 16
@@ -36,9 +37,18 @@ class Kind(IntEnum):
     LONG_FRAGMENT = 2  # The same with 3-byte integers.
     NACK = 3  # Sequence number, missing tail length (1 byte), ranges of start (3 bytes) and length (1 byte).
     ABORT = 4  # Sequence number of a message that can no longer be repaired.
-    RESYNC = 5  # The highest sequence number received; answers a datagram that looked like a replay.
+    HANDSHAKE = 5  # See `HandshakeType`.
     PATH = 6  # One of `path_messages`.
     REPORT = 7  # Fragment id (2 bytes), count of first transmissions received (2 bytes), arrival time (4 bytes).
+
+
+class HandshakeType(IntEnum):
+    """The first byte of a HANDSHAKE datagram."""
+
+    INITIATION = VERSION << VERSION_SHIFT | Kind.HANDSHAKE
+    INTRODUCTION = INITIATION | 0x08  # An initiation with the sender's whole key.
+    RESPONSE = INITIATION | 0x10
+    RESET = INITIATION | 0x18  # The sequence number of a datagram that no key decrypts.
 
 
 _FRAGMENT_HEADER_BYTES: dict[int, int] = {Kind.SHORT_FRAGMENT: 2, Kind.LONG_FRAGMENT: 6}
@@ -75,33 +85,43 @@ def count_ip_bytes(data: bytes, address: Address) -> int:
     return len(data) + get_ip_header_bytes(address)
 
 
-def compute_overhead_bytes(fragment_count: int, introduce: bool) -> int:
+def compute_overhead_bytes(fragment_count: int) -> int:
     """Return the bytes that each datagram of a message adds to its data, without IP and UDP headers."""
     fragment_header_bytes = 0 if fragment_count == 1 else 2 if fragment_count <= _MAX_SHORT_FRAGMENT_COUNT else 6
-    return 1 + (KEY_BYTES if introduce else KEY_PREFIX_BYTES) + TAG_BYTES + SEQUENCE_BYTES + fragment_header_bytes
+    return HEADER_BYTES + TAG_BYTES + SEQUENCE_BYTES + fragment_header_bytes
 
 
-def count_fragments(payload_bytes: int, datagram_bytes: int, introduce: bool) -> int:
+def count_fragments(payload_bytes: int, datagram_bytes: int) -> int:
     """Return the number of datagrams of a message. They fit `datagram_bytes` with either IP version."""
     fragment_count = 1
     while True:
-        capacity = datagram_bytes - IPV6_UDP_HEADER_BYTES - compute_overhead_bytes(fragment_count, introduce)
+        capacity = datagram_bytes - IPV6_UDP_HEADER_BYTES - compute_overhead_bytes(fragment_count)
         if payload_bytes <= fragment_count * capacity:
             return fragment_count
         fragment_count = -(-payload_bytes // capacity)
 
 
-def compute_wire_bytes(
-    payload_bytes: int, datagram_bytes: int, introduce: bool = False, ip_header_bytes: int = IPV4_UDP_HEADER_BYTES
-) -> int:
+def compute_wire_bytes(payload_bytes: int, datagram_bytes: int, ip_header_bytes: int = IPV4_UDP_HEADER_BYTES) -> int:
     """Return the IP bytes of a message that suffers no loss."""
-    fragment_count = count_fragments(payload_bytes, datagram_bytes, introduce)
-    return payload_bytes + fragment_count * (ip_header_bytes + compute_overhead_bytes(fragment_count, introduce))
+    fragment_count = count_fragments(payload_bytes, datagram_bytes)
+    return payload_bytes + fragment_count * (ip_header_bytes + compute_overhead_bytes(fragment_count))
 
 
-def encode_header(kind: Kind, transport_key: bytes, introduce: bool, requests_report: bool = False) -> bytes:
-    first_byte = VERSION << VERSION_SHIFT | requests_report * REPORT_FLAG | introduce * INTRODUCE_FLAG | kind
-    return bytes([first_byte]) + (transport_key if introduce else transport_key[:KEY_PREFIX_BYTES])
+def encode_header(kind: Kind, transport_key: bytes, requests_report: bool = False) -> bytes:
+    return bytes([VERSION << VERSION_SHIFT | requests_report * REPORT_FLAG | kind]) + transport_key[:KEY_PREFIX_BYTES]
+
+
+def is_handshake(data: bytes) -> bool:
+    return bool(data) and data[0] & ~0x18 == HandshakeType.INITIATION
+
+
+def is_encrypted(data: bytes) -> bool:
+    """Return whether `data`, which is no handshake, has the version and the length of an encrypted datagram."""
+    return len(data) >= HEADER_BYTES + SEQUENCE_BYTES + TAG_BYTES and data[0] >> VERSION_SHIFT == VERSION
+
+
+def encode_reset(data: bytes) -> bytes:
+    return bytes([HandshakeType.RESET]) + data[HEADER_BYTES : HEADER_BYTES + SEQUENCE_BYTES]
 
 
 def _split_nonce(header: bytes, data: bytes) -> tuple[bytes, bytes]:
@@ -115,9 +135,10 @@ def encrypt_datagram(cipher: Cipher, header: bytes, plaintext: bytes) -> bytes:
     return header + nonce + cipher.encrypt(nonce.ljust(NONCE_BYTES, b"\0"), body, header)
 
 
-def decrypt_datagram(cipher: Cipher, header: bytes, ciphertext: bytes) -> bytes:
-    """`ciphertext` is all that follows `header`. Raises `cryptography.exceptions.InvalidTag`."""
-    nonce, body = _split_nonce(header, ciphertext)
+def decrypt_datagram(cipher: Cipher, data: bytes) -> bytes:
+    """Return the fields of the nonce and the body, or raise `cryptography.exceptions.InvalidTag`."""
+    header = data[:HEADER_BYTES]
+    nonce, body = _split_nonce(header, data[HEADER_BYTES:])
     return nonce + cipher.decrypt(nonce.ljust(NONCE_BYTES, b"\0"), body, header)
 
 

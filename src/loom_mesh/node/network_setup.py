@@ -1,4 +1,4 @@
-"""Creates a node's endpoint, and stores what its next process needs: the sequence clock and public nodes' records."""
+"""Creates a node's endpoint, and stores what its next process needs: its port and the records of public nodes."""
 
 import contextlib
 import functools
@@ -12,22 +12,18 @@ from loom_mesh.chain.reachability import PeerTable, is_public
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.path_messages import AddressRecord
-from loom_mesh.network.sessions import MAX_SEQUENCE_LEAD_SECONDS, StoredSequence
 from loom_mesh.node.environment import Environment, NodeSettings
 from loom_mesh.overlay.effects import JobQueue
 from loom_mesh.storage.interface import StorageError, Store
 
 SAVE_INTERVAL_SECONDS = 15.0
-_RESERVED_SECONDS = MAX_SEQUENCE_LEAD_SECONDS + 2 * SAVE_INTERVAL_SECONDS  # A write may take one interval.
 _RECORD_KEY = "network"
 
 
 class NetworkState(msgspec.Struct, frozen=True):
-    sequence_time: float = 0.0  # No sequence number that this node has used belongs to this time or a later one.
     records: dict[bytes, AddressRecord] = {}  # By transport key. They include this node's own, if it is public.
     port: int = 0
     version: Literal[1] = 1
-    peer_sequences: dict[bytes, StoredSequence] | None = None  # By transport key. None if they are unknown.
 
 
 def read_network_state(store: Store) -> NetworkState:
@@ -58,19 +54,17 @@ def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Envi
         book = endpoint.address_book
         records = {**book.records, settings.key.transport_key: book.own_record}
         public_records = {key: record for key, record in records.items() if record and is_public(record.reachability)}
-        sequence_time = endpoint.get_sequence_time() + _RESERVED_SECONDS
-        sequences = endpoint.list_sequences()
-        return msgspec.msgpack.encode(NetworkState(sequence_time, public_records, port, peer_sequences=sequences))
+        return msgspec.msgpack.encode(NetworkState(public_records, port))
 
     def write_state(data: bytes) -> None:
-        with contextlib.suppress(StorageError):  # Then the wall clock alone keeps sequence numbers rising.
+        with contextlib.suppress(StorageError):  # Then the next process looks the records up again.
             environment.store.write_batch({_RECORD_KEY: data})
 
-    def save_periodically() -> None:
-        environment.jobs.submit_job(JobQueue.STORAGE, functools.partial(write_state, encode_state()), lambda _: None)
-        environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
+    def save_periodically(saved_data: bytes) -> None:
+        if (data := encode_state()) != saved_data:
+            environment.jobs.submit_job(JobQueue.STORAGE, functools.partial(write_state, data), lambda _: None)
+        environment.clock.call_later(SAVE_INTERVAL_SECONDS, functools.partial(save_periodically, data))
 
-    endpoint.restore_sequences(read_network_state(environment.store).peer_sequences)
-    write_state(encode_state())
-    environment.clock.call_later(SAVE_INTERVAL_SECONDS, save_periodically)
+    write_state(first_data := encode_state())
+    environment.clock.call_later(SAVE_INTERVAL_SECONDS, functools.partial(save_periodically, first_data))
     endpoint.start(settings.advertised_address, settings.is_outbound_only)

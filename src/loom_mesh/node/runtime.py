@@ -191,7 +191,7 @@ class _NodeProcess:
                 lambda peer, payload: self._core.handle_message(peer, payload),
                 lambda prefix: self._core.find_transport_keys(prefix),
                 create_transport_limits(rules.genesis.plan, options.uplink_bytes_per_second),
-                sequence_time=max(components.get_wall_time(), network_state.sequence_time),
+                wall_time=components.get_wall_time(),
             )
             cleanup.callback(self._endpoint.close)
             jobs = ThreadJobRunner(loop, options.cpu_share)

@@ -31,7 +31,7 @@ from loom_mesh.testbed.simulator.config import DiskState, SimulationConfig
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint
 from loom_mesh.testbed.simulator.host import Host, Process, VirtualDisk
 from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
-from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, TimedScheme, create_null_ciphers
+from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme, ModelledCipherSuite, TimedScheme
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.monitor import Monitor
 from loom_mesh.testbed.simulator.network import PORT, Link, VirtualNetwork, VirtualSocket
@@ -149,8 +149,8 @@ class Mesh:
             handle_message,
             lambda prefix: core.find_transport_keys(prefix),
             create_transport_limits(self._plan, host.link.uplink_bytes_per_second),
-            create_ciphers=create_null_ciphers,
-            sequence_time=max(self.scheduler.now, network_state.sequence_time),
+            suite=ModelledCipherSuite(f"{self.config.seed} {host.index} {host.start_count}"),
+            wall_time=self.scheduler.now,
         )
         endpoint.on_datagram_sent = record_datagram
         jobs = VirtualJobRunner(clock, self.learner, host)

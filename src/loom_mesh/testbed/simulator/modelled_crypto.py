@@ -1,6 +1,7 @@
 """Cheap substitutes for BLS signatures and datagram encryption, with the same sizes and no security."""
 
 import functools
+import random
 from collections.abc import Sequence
 
 from cryptography.exceptions import InvalidTag
@@ -8,7 +9,7 @@ from cryptography.exceptions import InvalidTag
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.crypto.signatures import PUBLIC_KEY_BYTES, SIGNATURE_BYTES, SignatureScheme
-from loom_mesh.network.cipher import TAG_BYTES, Cipher
+from loom_mesh.network.cipher import KEY_BYTES, TAG_BYTES, Cipher, CipherSuite, KeyPair
 from loom_mesh.testbed.simulator.scheduler import Scheduler
 
 MODULUS = 2**61 - 1
@@ -66,12 +67,12 @@ class TimedScheme:
 
 
 class NullCipher:
-    """Its tag names the sender and the receiver, so that a misdelivered datagram still fails authentication."""
+    """Its tag is a part of its key, so that a datagram of another session still fails authentication."""
 
     __slots__ = ("_tag",)
 
-    def __init__(self, sender_key: bytes, receiver_key: bytes) -> None:
-        self._tag = sender_key[: TAG_BYTES // 2] + receiver_key[: TAG_BYTES // 2]
+    def __init__(self, key: bytes) -> None:
+        self._tag = key[:TAG_BYTES]
 
     def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
         return self._tag + data
@@ -82,9 +83,32 @@ class NullCipher:
         return data[TAG_BYTES:]
 
 
-_derive_cached_transport_key = functools.lru_cache(maxsize=2**15)(derive_transport_key)
+class ModelledKeyPair:
+    """The shared secret is a symmetric function of the two public keys."""
+
+    def __init__(self, public_key: bytes) -> None:
+        self.public_key = public_key
+
+    def compute_shared_secret(self, peer_key: bytes) -> bytes:
+        if len(peer_key) != KEY_BYTES:
+            raise ValueError(f"peer_key has {len(peer_key)} bytes, expected {KEY_BYTES}")
+        return (int.from_bytes(self.public_key) ^ int.from_bytes(peer_key)).to_bytes(KEY_BYTES)
 
 
-def create_null_ciphers(secret_key: bytes, peer_key: bytes, run_id: bytes) -> tuple[Cipher, Cipher]:
-    own_key = _derive_cached_transport_key(secret_key)
-    return NullCipher(own_key, peer_key), NullCipher(peer_key, own_key)
+class ModelledCipherSuite(CipherSuite):
+    """The Noise handshake itself runs unchanged."""
+
+    def __init__(self, seed: str) -> None:
+        self._random = random.Random(f"cipher suite {seed}")
+
+    def generate_bytes(self, byte_count: int) -> bytes:
+        return self._random.randbytes(byte_count)
+
+    def load_key_pair(self, secret_key: bytes) -> KeyPair:
+        return ModelledKeyPair(derive_transport_key(secret_key))
+
+    def generate_key_pair(self) -> KeyPair:
+        return ModelledKeyPair(self.generate_bytes(KEY_BYTES))
+
+    def create_cipher(self, key: bytes) -> Cipher:
+        return NullCipher(key)
