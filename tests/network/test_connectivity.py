@@ -219,9 +219,11 @@ def test_founders_decide_which_addresses_are_permitted(founder_host, expected_ho
 
 
 def test_datagrams_shrink_to_a_small_path_mtu(network):
-    senders, receiver = add_founders(network), add_founders(network, 1)[0]
+    senders, receiver = add_founders(network, 2), add_founders(network, 1)[0]
     network.get_delays = lambda packet: [0.05] * (packet.destination != receiver.address or len(packet.data) < 560)
     results = [[is_delivered(sender, receiver, byte_count=2400) for _ in range(2)] for sender in senders]
+    senders += add_founders(network, 3)  # These open their paths after the receiver has found its limit.
+    results += [[is_delivered(sender, receiver, byte_count=2400) for _ in range(2)] for sender in senders[2:]]
     assert results == [[False, True]] * 2 + [[True, True]] * 3
     network.packets.clear()
     assert is_delivered(senders[0], senders[1], byte_count=2400) and is_delivered(*senders[:2], byte_count=2400)

@@ -13,7 +13,7 @@ from loom_mesh.network.wire import HandshakeType
 
 
 def forge_introduction(generator, key):
-    return bytes([HandshakeType.INTRODUCTION]) + key + generator.randbytes(46)
+    return bytes([HandshakeType.INTRODUCTION]) + key + generator.randbytes(47)
 
 
 def get_keys(host, peer):
