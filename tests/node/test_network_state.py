@@ -11,6 +11,6 @@ from loom_mesh.node.network_setup import NetworkState, read_network_state
 
 def test_record_from_a_clock_past_2106_is_omitted_and_the_rest_is_kept():
     valid, invalid = (AddressRecord(b"abcd", number, PUBLIC, NodeAddresses(bytes(6))) for number in (7, 2**32))
-    data = msgspec.msgpack.encode(NetworkState(5e9, {b"peer": valid, b"own": invalid}, 7470))
+    data = msgspec.msgpack.encode(NetworkState({b"peer": valid, b"own": invalid}, 7470))
     store = SimpleNamespace(read_record=lambda key: data)
-    assert read_network_state(store) == NetworkState(5e9, {b"peer": valid}, 7470)
+    assert read_network_state(store) == NetworkState({b"peer": valid}, 7470)
