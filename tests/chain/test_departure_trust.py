@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from loom_mesh.audit.light_client import LightClient
-from loom_mesh.chain.assignment import LAG_EPOCHS
+from loom_mesh.chain.candidates import LAG_EPOCHS
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.errors import ChainError
 

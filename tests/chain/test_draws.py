@@ -5,7 +5,8 @@ import random
 
 import pytest
 
-from loom_mesh.chain.assignment import LAG_EPOCHS, MAX_OMISSION_COUNT
+from loom_mesh.chain.assignment import MAX_OMISSION_COUNT
+from loom_mesh.chain.candidates import LAG_EPOCHS
 from loom_mesh.chain.reachability import OUTBOUND_ONLY
 from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW, compute_quorum, compute_tail_probability, count_hostile_nodes
 

@@ -11,7 +11,7 @@ def test_default_plan_meets_the_traffic_cap_and_the_forgery_bound(node_count):
     plan = create_plan(config, node_count)
     assert sum(plan.budget_bytes.values()) <= plan.traffic_cap_bytes <= 0.02 * 4 * config.model.parameter_count
     assert plan.threshold <= node_count // plan.group_count
-    assert plan.forgery_probability <= config.mesh.max_forgery_probability
+    assert plan.group_count * plan.forgery_probability * 16 * 391 <= 0.003
 
 
 @pytest.mark.parametrize(
@@ -43,7 +43,7 @@ def test_each_slice_of_the_delta_averages_that_slice_of_every_sketch_once(topolo
 
 
 @pytest.mark.parametrize(
-    ("node_count", "group_count", "round_count"), [(4, 1, 0), (30, 3, 0), (128, 4, 0), (512, 12, 1), (4000, 64, 2)]
+    ("node_count", "group_count", "round_count"), [(4, 1, 0), (30, 3, 0), (80, 4, 0), (512, 13, 1), (4000, 64, 2)]
 )
 def test_registry_size_determines_groups_and_rounds(node_count, group_count, round_count):
     topology = create_plan(RunConfig(), node_count).exchange.topology
@@ -52,7 +52,7 @@ def test_registry_size_determines_groups_and_rounds(node_count, group_count, rou
 
 def test_first_era_follows_its_founders_and_not_the_expected_registry(create_chain):
     chain = create_chain(4, expected_node_count=512)
-    assert (chain.genesis.plan.group_count, chain.state.assignments[0].era.group_count) == (12, 1)
+    assert (chain.genesis.plan.group_count, chain.state.assignments[0].era.group_count) == (13, 1)
 
 
 def test_registry_too_small_for_the_configured_group_count_gets_fewer_groups():

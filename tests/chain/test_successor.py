@@ -35,7 +35,7 @@ RESET_FIELDS = {
         "retained_leavers",
     },
     "all nodes restart": {"missed_heartbeats", "attendance_epoch", "attendance_leaders", "failed_leaders"},
-    "roles are drawn again": {"assignments", "next_leader", "omitting_leaders", "merger_miss_counts"},
+    "roles are drawn again": {"assignments", "next_era", "next_leader", "omitting_leaders", "merger_miss_counts"},
     "they name epochs that only the old run stores": {"recent", "audits", "restore_points", "proved_tasks"},
     "running nodes declare them again": {"pace_declarations", "task_feedback"},
 }

@@ -29,7 +29,7 @@ def test_tail_probability_equals_the_hypergeometric_sum():
 
 @pytest.mark.parametrize(
     ("node_count", "group_size", "expected"),
-    [(1, 1, 1), (16, 8, 4), (32, 11, 6), (64, 18, 11), (256, 29, 18), (1000, 30, 19), (4000, 32, 20), (4000, 5, 6)],
+    [(1, 1, 1), (16, 8, 3), (32, 11, 5), (64, 18, 10), (256, 29, 18), (1000, 30, 19), (4000, 32, 20), (4000, 5, 6)],
 )
 def test_threshold_is_the_smallest_that_meets_the_forgery_bound(node_count, group_size, expected):
-    assert compute_threshold(node_count, group_size, MeshConfig()) == expected
+    assert compute_threshold(node_count, group_size, MeshConfig(), Fraction(1, 10**9)) == expected

@@ -13,7 +13,6 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli import plan
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.main import COMMANDS
-from loom_mesh.cli.plan import compute_run_forgery_bound
 
 
 @pytest.fixture
@@ -109,9 +108,11 @@ def test_signal_inside_a_compiled_kernel_counts_as_an_interruption(run_loom, mon
     assert run_loom("plan run.toml") == (130, "", "")
 
 
-def test_run_forgery_bound_counts_every_draw_and_withheld_beacon_values():
-    assert compute_run_forgery_bound(1e-9, 4, 1000, 0.25) == pytest.approx(8e-6)
-    assert compute_run_forgery_bound(0.01, 4, 1000, 0) == 1
+def test_plan_shows_the_run_bound_and_the_groups_of_other_hostile_bounds(run_loom):
+    Path("run.toml").write_text("mesh.final_epoch = 1000\n")
+    lines = [" ".join(line.split()) for line in run_loom("plan run.toml --node-count 64").stdout.splitlines()]
+    assert "in 50,000 epochs 0.004, at any registry size" in lines
+    assert {"0 64 of up to 1 nodes, threshold 1", "0.15 4 of up to 16 nodes, threshold 9"} <= set(lines)
 
 
 @pytest.mark.parametrize(

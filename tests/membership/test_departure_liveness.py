@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from loom_mesh.chain.assignment import LAG_EPOCHS
+from loom_mesh.chain.candidates import LAG_EPOCHS
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.network.interface import Contact
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

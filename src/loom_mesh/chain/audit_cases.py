@@ -1,12 +1,13 @@
 """The audit schedule on the chain: sampling, verdicts, juries and reassignment. Finalization never waits for it."""
 
 from collections.abc import Iterable
+from fractions import Fraction
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
-from loom_mesh.chain.assignment import select_candidates
 from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
+from loom_mesh.chain.candidates import select_candidates
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.records import Forgery, Kind, Mismatch, Verdict, hash_merge_input, hash_statement
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
@@ -90,7 +91,8 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     candidates, registry = select_candidates(state).nodes, set(state.registry)
     order = _order_auditors(case, state, is_jury)
     auditors = tuple(filter(registry.__contains__, order[: JURY_SIZE if is_jury else AUDITOR_COUNT]))
-    threshold = compute_frozen_threshold(candidates, registry, len(auditors), config) if is_jury else len(auditors)
+    count, limit = len(auditors), Fraction(str(config.max_forgery_probability))
+    threshold = compute_frozen_threshold(candidates, registry, count, config, limit) if is_jury else count
     replay_epochs = 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS)
     replay_epochs = max(replay_epochs, MIN_DEADLINE_EPOCHS * (not is_jury))
     return replace(

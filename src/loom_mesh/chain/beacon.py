@@ -21,5 +21,9 @@ def draw_integer(limit: int, *seed: object) -> int:
     return int.from_bytes(hash_values("draw", *seed)) % limit
 
 
+def derive_initial_beacon(genesis_seed: bytes) -> bytes:
+    return hash_values("initial beacon", genesis_seed)
+
+
 def build_beacon_message(run_id: bytes, epoch: int) -> bytes:
     return hash_values("beacon", run_id, epoch)

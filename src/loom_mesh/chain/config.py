@@ -25,7 +25,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     payload_bytes: PositiveInt | None = None
     # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.
     payload_share: Annotated[float, Meta(ge=0.3, le=1)] = 0.75
-    # By default each era has the most groups, up to 64, that its registry can fill safely.
+    # By default each era has the most groups that its registry can fill safely.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
     max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 4
@@ -33,10 +33,12 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 16
     # Epochs in flight. With 3, one trains while the previous one is exchanged and the one before it is finalized.
     pipeline_depth: Annotated[int, Meta(ge=1, le=3)] = 3
-    # Epochs between two draws of the groups, each of which resets the residuals.
-    era_epochs: Annotated[int, Meta(ge=4, lt=2**31)] = 256
+    # Epochs between two scheduled draws of the groups, each of which resets the residuals.
+    era_epochs: Annotated[int, Meta(ge=4, lt=2**31)] = 128
     snapshot_interval_epochs: PositiveInt = 32
+    # With 0, the nodes trust each other, and each is a group of its own.
     max_hostile_fraction: Annotated[float, Meta(ge=0, lt=1 / 3)] = 0.15
+    # For one jury. The bound on the capture of any group in a run is four million times as large.
     max_forgery_probability: Annotated[float, Meta(ge=0, lt=1)] = 1e-9
     audit_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01
     # An audit covers up to this many consecutive updates of a group, so that its replay rarely starts in mid-era.

@@ -3,7 +3,7 @@
 from collections.abc import Sequence, Set
 from typing import NamedTuple
 
-from loom_mesh.chain.assignment import LAG_EPOCHS
+from loom_mesh.chain.candidates import LAG_EPOCHS
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
@@ -44,7 +44,7 @@ def select_departures(
 ) -> DepartureResult:
     """`absent` holds the nodes whose votes cannot be expected: those that are banned or missed the latest heartbeat.
 
-    `earlier_size` is that of the registry `assignment.LAG_EPOCHS` blocks ago.
+    `earlier_size` is that of the registry `candidates.LAG_EPOCHS` blocks ago.
     """
     staying, absent = registry - leavers, absent & registry
     can_shrink = len(registry) < MIN_REGISTRY_SIZE and not any(accounts[node].profile.lacks_history for node in staying)

@@ -114,6 +114,7 @@ class Era(Record, frozen=True):
     exchange: ExchangePlan
     links: bytes  # One per member, in the order of `groups`. See chain/links.py.
     is_provisional: bool = False  # Many of its links are guesses, so it has no tasks and ends once they are corrected.
+    early_draw_count: int = 0  # Since the latest scheduled draw, its own included.
 
     @property
     def group_count(self) -> int:
@@ -330,6 +331,7 @@ class ChainState(Record, frozen=True, dict=True):
     open_tasks: tuple[OpenTasks, ...] = ()
     proved_tasks: tuple[tuple[bytes, int], ...] = ()  # Key hash and epoch of those that the latest block has credited.
     tree_seeds: tuple[bytes, ...] = ()  # See `chain.tree_keys`.
+    next_era: Era | None = None  # Announced in advance. Large changes of the registry can still replace it.
 
     @property
     def trained_epoch_count(self) -> int:

@@ -22,8 +22,12 @@ def compute_quorum(node_count: int) -> int:
 
 
 def count_hostile_nodes(node_count: int, config: MeshConfig) -> int:
-    """Return the most hostile nodes that thresholds allow for. At least one node is assumed honest."""
-    return min(node_count - 1, math.ceil(Fraction(str(config.max_hostile_fraction)) * node_count))
+    """Return the most hostile nodes that thresholds allow for. At least one node is assumed honest.
+
+    A registry with a larger share is outside the guarantee, but a small one rounds up to as many as two nodes.
+    """
+    count = Fraction(str(config.max_hostile_fraction)) * node_count
+    return min(node_count - 1, max(math.floor(count), min(2, math.ceil(count))))
 
 
 @functools.lru_cache(maxsize=16)
@@ -46,19 +50,19 @@ def compute_tail_probability(node_count: int, marked_count: int, sample_size: in
     return Fraction(tails[max(0, min(at_least, sample_size + 1))], tails[0])
 
 
-def _find_threshold(node_count: int, hostile_count: int, group_size: int, config: MeshConfig) -> int:
+def _find_threshold(node_count: int, hostile_count: int, group_size: int, limit: Fraction) -> int:
     tails = _count_tail_draws(node_count, hostile_count, group_size)
-    limit = math.floor(Fraction(str(config.max_forgery_probability)) * tails[0])
-    return next(count for count, draws in enumerate(tails) if draws <= limit)
+    max_draw_count = math.floor(limit * tails[0])
+    return next(count for count, draws in enumerate(tails) if draws <= max_draw_count)
 
 
-def compute_threshold(node_count: int, group_size: int, config: MeshConfig) -> int:
-    """Return the fewest signers that meet the forgery bound; `group_size + 1` if no number does."""
-    return _find_threshold(node_count, count_hostile_nodes(node_count, config), group_size, config)
+def compute_threshold(node_count: int, group_size: int, config: MeshConfig, limit: Fraction) -> int:
+    """Return the fewest signers that hostile nodes reach with probability `limit` at most, or `group_size + 1`."""
+    return _find_threshold(node_count, count_hostile_nodes(node_count, config), group_size, limit)
 
 
 def compute_frozen_threshold(
-    candidates: Collection[int], registry: Set[int], group_size: int, config: MeshConfig
+    candidates: Collection[int], registry: Set[int], group_size: int, config: MeshConfig, limit: Fraction
 ) -> int:
     """As `compute_threshold`, for a draw among the `candidates` that remain in `registry`.
 
@@ -67,5 +71,5 @@ def compute_frozen_threshold(
     remaining_count = sum(node_id in registry for node_id in candidates)
     honest_count = remaining_count - count_hostile_nodes(remaining_count, config)
     hostile_count = count_hostile_nodes(len(candidates), config)
-    threshold = _find_threshold(honest_count + hostile_count, hostile_count, group_size, config)
+    threshold = _find_threshold(honest_count + hostile_count, hostile_count, group_size, limit)
     return min(threshold, count_hostile_nodes(len(registry), config) + 1)

@@ -7,14 +7,14 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.admission_ids import derive_admission_id
 from loom_mesh.chain.assignment import (
-    advance_candidates,
     append_assignment,
     count_merger_misses,
     list_failed_leaders,
     record_omissions,
 )
 from loom_mesh.chain.audit_cases import advance_audits
-from loom_mesh.chain.beacon import build_beacon_message
+from loom_mesh.chain.beacon import build_beacon_message, derive_initial_beacon
+from loom_mesh.chain.candidates import advance_candidates
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_expired, is_settled
 from loom_mesh.chain.genesis import Genesis
@@ -105,7 +105,7 @@ class ChainRules:
             epoch=0,
             block_hash=genesis.run_id,
             history_peaks=(genesis.run_id,),
-            beacon=hash_values("initial beacon", genesis.seed),
+            beacon=derive_initial_beacon(genesis.seed),
             accounts=tuple(
                 Account(member.identity, -1, member.create_profile(), admission_id=admission_id)
                 for member, admission_id in zip(genesis.members, admission_ids, strict=True)

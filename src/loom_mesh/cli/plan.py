@@ -4,9 +4,12 @@ import argparse
 import math
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.forgery_budget import RUN_EPOCHS, compute_run_bound
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, check_window_fits, create_plan
+from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, PlanError, check_window_fits, create_plan
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
@@ -17,6 +20,8 @@ from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate
 from loom_mesh.cli.options import parse_count, parse_path, parse_rate
 from loom_mesh.cli.run_file import read_run_config, replace_node_count
 from loom_mesh.testbed.scenario import Scenario
+
+COMPARED_HOSTILE_FRACTIONS = (0, 0.02, 0.05, 0.1, 0.15, 0.2)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -45,6 +50,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     scenario_downlink = config.network.downlink_bits_per_second if isinstance(config, Scenario) else None
     forecast = estimate_run(config, plan, speed, (arguments.downlink or scenario_downlink or 0) / 8)
     fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast)
+    fields += list_trust_fields(config, plan)
     print_with_corpus_passes(fields, config, forecast)
     check_window_fits(plan)
     return 0
@@ -94,37 +100,38 @@ def list_forecast_fields(config: RunConfig, plan: Plan, forecast: Forecast) -> l
     ]
 
 
-def compute_run_forgery_bound(
-    group_probability: float, group_count: int, epoch_count: int, hostile_fraction: float
-) -> float:
-    """Return a union bound on the probability that hostile nodes reach the threshold of any group in a run.
+def list_trust_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
+    """Show the groups that other values of `mesh.max_hostile_fraction` would give, without `mesh.group_count`."""
+    fields: list[tuple[str, object]] = [("Other hostile bounds", "mesh.max_hostile_fraction gives")]
+    for fraction in sorted({*COMPARED_HOSTILE_FRACTIONS, config.mesh.max_hostile_fraction}):
+        mesh = replace(config.mesh, max_hostile_fraction=fraction, group_count=None)
+        try:
+            text = describe_groups(create_plan(replace(config, mesh=mesh), plan.node_count))
+        except PlanError as error:
+            text = f"no plan: {error}"
+        fields.append((f"  {fraction:g}", text))
+    return fields
 
-    Groups are drawn at most once an epoch. Beacon values are unique, so a hostile leader can only withhold its own.
-    If a share `h` of the leaders is hostile, a block has `1 / (1 - h)` candidate values on average, of which
-    `h / (1 - h)` are known beforehand and can be extended in private. The geometric sum is `1 / (1 - 2h)` per epoch.
-    """
-    return min(1.0, group_probability * group_count * epoch_count / (1 - 2 * hostile_fraction))
+
+def describe_groups(plan: Plan) -> str:
+    return f"{plan.group_count} of up to {plan.group_size} nodes, threshold {plan.threshold}"
 
 
 def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
-    mesh, group_count, model_bytes = config.mesh, plan.group_count, BYTES_PER_PARAMETER * config.model.parameter_count
+    mesh, model_bytes = config.mesh, BYTES_PER_PARAMETER * config.model.parameter_count
     cpu_memory, host_memory, gpu_memory = map(format_bytes, resources.estimate_memory_needs(config))
     epoch_count = resources.get_epoch_count(config)
-    planned_bound, general_bound = (
-        compute_run_forgery_bound(probability, group_count, epoch_count, mesh.max_hostile_fraction)
-        for probability in (plan.forgery_probability, mesh.max_forgery_probability)
-    )
     topology = plan.exchange.topology
     fan_ins = topology.fan_ins
     return [
         ("Run", config.name),
         ("Model", f"{config.model.parameter_count:,} parameters, {format_bytes(model_bytes)}"),
         ("Registry", f"{plan.node_count:,} nodes, quorum {compute_quorum(plan.node_count):,}"),
-        ("Groups", f"{group_count} of up to {plan.group_size} nodes, threshold {plan.threshold}"),
+        ("Groups", describe_groups(plan)),
         ("Gossip fan-in by round", ", ".join(map(str, fan_ins)) or "none; groups exchange whole sketches"),
         ("Forgery probability", f"with {mesh.max_hostile_fraction:.0%} hostile nodes, at most"),
         ("  per group drawn", f"{plan.forgery_probability:.2g}"),
-        (f"  in {epoch_count:,} epochs", f"{planned_bound:.2g} at this registry size, {general_bound:.2g} at any size"),
+        (f"  in {RUN_EPOCHS:,} epochs", f"{float(compute_run_bound(mesh)):.2g}, at any registry size"),
         ("Sketch", format_bytes(topology.slice_count * plan.exchange.slice_bytes[0])),
         ("Delta", format_bytes(plan.exchange.delta_bytes)),
         ("Traffic cap", f"{format_bytes(plan.traffic_cap_bytes)} per node and epoch; the worst node's budget is"),

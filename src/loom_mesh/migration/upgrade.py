@@ -111,7 +111,8 @@ def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:
         addresses=tuple(item for item in genesis.founder_addresses.items() if item[0] not in founder_keys),
     )
     successor = derive_successor(inheritance._replace(predecessor=predecessor), founders, scheme=rules.scheme)
-    return replace(successor, seed=hash_values("upgrade", genesis.run_id, state.block_hash))
+    # The seed draws the first groups. The last leader could try any number of block hashes, but has one beacon value.
+    return replace(successor, seed=hash_values("upgrade", genesis.run_id, state.beacon))
 
 
 def set_weights_root(successor: Genesis, weights_root: bytes) -> Genesis:

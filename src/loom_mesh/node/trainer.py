@@ -17,6 +17,7 @@ from typing import NamedTuple
 from loom_mesh.api.status import MAX_IDLE_EPOCH_COUNT
 from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
+from loom_mesh.chain.eras import find_scheduled_start
 from loom_mesh.chain.state import Assignment
 from loom_mesh.errors import ChainError
 from loom_mesh.exchange.service import MAX_TASK_GROWTH
@@ -330,6 +331,7 @@ class Trainer:
         backlog_count, local = target.epoch - epoch, self._local
         if backlog_count and (epoch < self._first_replayable_epoch or self._has_reset_after(epoch)):
             return False
-        remaining_count = min(RESIDUAL_WINDOW_EPOCHS, target.era.start_epoch + local.config.era_epochs - target.epoch)
+        era_end_epoch = find_scheduled_start(local.config, target.epoch + 1)
+        remaining_count = min(RESIDUAL_WINDOW_EPOCHS, era_end_epoch - target.epoch)
         spare_seconds = remaining_count * (local.timing.epoch_seconds - self.task_seconds)
         return backlog_count <= MAX_UNCONDITIONAL_BACKLOG or backlog_count * self.task_seconds < spare_seconds
