@@ -31,7 +31,8 @@ def test_fault_free_mesh_merges_and_credits_all_work_within_the_cap(mesh_setting
 
 
 def test_group_that_cannot_attest_is_left_out():
-    simulation = Simulation(create_small_config())
+    # With a threshold of four, the five stopped nodes leave a quorum.
+    simulation = Simulation(create_small_config({"max_hostile_fraction": 0.19}))
     era = simulation.monitor.latest_state.assignments[0].era
     for node_id in era.groups[0][era.threshold - 1 :]:
         simulation.stop_process(simulation.hosts[node_id])
