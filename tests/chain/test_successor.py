@@ -26,7 +26,7 @@ CONVERTED_FIELDS = {"accounts", "expired_accounts", "banned", "credits", "credit
 CONVERTED_FIELDS |= {"open_tasks"}
 RESET_FIELDS = {
     "it has ended only the old run": {"upgrade"},
-    "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon"},
+    "the successor is a new chain": {"epoch", "block_hash", "history_peaks", "beacon", "tree_seeds"},
     "its founders are a new registry": {
         "registry",
         "removal_epochs",

@@ -48,7 +48,7 @@ def test_declared_speeds_do_not_change_a_fixed_task_size(create_chain):
 
 
 def test_departure_changes_the_pacing_member_only_after_a_reset(create_chain):
-    chain = create_chain(24, group_count=2, task_seconds=1)
+    chain = create_chain(24, group_count=2, task_seconds=1, max_hostile_fraction=0.17)  # A threshold of five.
     era = chain.state.assignments[-1].era
     declare_capacities(chain, {node_id: 20 + index for group in era.groups for index, node_id in enumerate(group)})
     size, fastest = chain.state.assignments[-1].settings.task_sizes[0], era.groups[0][-1]
