@@ -43,7 +43,7 @@ def list_vote_times(simulation):
 def list_restarts(simulation):
     """Return, for each start after the genesis, its host, its time, its duration, and the seconds to each stage."""
     restarts, vote_times, latest = [], list_vote_times(simulation), {}
-    for time, index, name, fields in simulation.monitor.records.events:
+    for time, index, name, _ in simulation.monitor.records.events:
         if name == "started" and time:
             latest[index] = {"host": index, "start": time, "end": simulation.scheduler.now, "stages": {}, "count": 0}
             restarts.append(latest[index])
