@@ -2,7 +2,6 @@
 
 import ast
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -15,8 +14,6 @@ from loom_mesh.chain.records import Kind
 from loom_mesh.chain.state import Assignment
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
-from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -135,21 +132,6 @@ def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monke
         assert max(records.window_bytes) < 1.1 * simulation.genesis.plan.traffic_cap_bytes
         request.applymarker(EXCEEDS_CAP)
     assert records.violations == []
-
-
-@pytest.mark.parametrize(("epoch_seconds", "nominal_epoch_seconds"), [(0.3, 1), (12, 42), (60, 1.6), (240, 42)])
-def test_allowance_renews_only_after_twelve_usual_epochs_and_at_half_the_permitted_rate(
-    epoch_seconds, nominal_epoch_seconds
-):
-    clock, shares = SimpleNamespace(time=lambda: 0), []
-    plan = SimpleNamespace(nominal_epoch_seconds=nominal_epoch_seconds)
-    budget = SimpleNamespace(renew_window=shares.append, find_closed_account=lambda: TrafficAccount.SYNC)
-    window = TrafficWindow(clock, budget, plan, epoch=5)
-    for count in range(1, 101):
-        clock.time = (count * epoch_seconds).__float__
-        window.renew_allowance(epoch_seconds, certified_epoch=5)
-        assert bool(shares) == (count >= 12 + max(1, nominal_epoch_seconds / epoch_seconds))
-        assert sum(shares) <= clock.time() / nominal_epoch_seconds / 2
 
 
 def test_node_with_a_full_window_catches_up_after_a_partition():

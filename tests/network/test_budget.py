@@ -5,7 +5,7 @@ import pytest
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 
-LIMIT_BYTES = 100_000
+LIMIT_BYTES, CAP_BYTES = 100_000, 105_000
 
 
 @pytest.fixture
@@ -22,10 +22,10 @@ def budget(counters):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_no_account_but_consensus_spends_beyond_the_limit_in_any_order_of_events(budget, counters, seed):
+def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counters, seed):
     generator, reservations = random.Random(seed), {}
     for key in range(2000):
-        account, byte_count, is_spent = generator.choice(list(TrafficAccount)[1:]), generator.randrange(1, 2000), False
+        account, byte_count, is_spent = generator.choice(list(TrafficAccount)), generator.randrange(1, 2000), False
         match generator.randrange(5):
             case 0 if is_spent := budget.try_spend(account, byte_count):
                 counters.sent_bytes += byte_count
@@ -40,8 +40,8 @@ def test_no_account_but_consensus_spends_beyond_the_limit_in_any_order_of_events
                 counters.received_bytes += byte_count
             case 4:
                 budget.fund_repairs()
-        assert not is_spent or budget.count_window_bytes() + sum(reservations.values()) <= LIMIT_BYTES
-    assert 0.97 * LIMIT_BYTES < budget.count_window_bytes() + sum(reservations.values()) <= LIMIT_BYTES
+        assert not is_spent or budget.count_window_bytes() + sum(reservations.values()) < CAP_BYTES
+    assert 0.97 * LIMIT_BYTES < budget.count_window_bytes() + sum(reservations.values()) < CAP_BYTES
 
 
 def test_accounts_close_in_reverse_order_of_priority_whatever_their_quotas(budget, counters):
@@ -52,7 +52,7 @@ def test_accounts_close_in_reverse_order_of_priority_whatever_their_quotas(budge
         is_open = [budget.get_available_bytes(account) > 0 for account in TrafficAccount]
         assert is_open == sorted(is_open, reverse=True)
     assert is_open[0] and not any(is_open[1:])
-    assert [account.name for account in closed_accounts if account] == ["EXCHANGE", "SYNC", "TRANSPORT"]
+    assert [account.name for account in closed_accounts if account] == ["EXCHANGE", "SYNC", "RETRY", "CONSENSUS"]
 
 
 def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
@@ -68,10 +68,40 @@ def test_flood_beyond_the_quota_of_a_peer_leaves_each_bulk_account_exactly_its_q
     assert not budget.try_spend(TrafficAccount.EXCHANGE, 1)
 
 
-def test_renewal_funds_no_exchange(budget, counters):
+def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_sender(budget, counters):
+    budget.credit_bytes = 10_000
+    for counters.received_bytes in range(0, LIMIT_BYTES, 500):
+        if budget.find_closed_account() is TrafficAccount.CONSENSUS:
+            break
+    assert counters.received_bytes == LIMIT_BYTES - budget.credit_bytes
+
+
+def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
+    counters.sent_bytes = counters.received_bytes = int(0.52 * LIMIT_BYTES)
+    assert budget.find_closed_account() is TrafficAccount.CONSENSUS
+    assert not budget.try_spend(TrafficAccount.CONSENSUS, 100)
+    counters.received_bytes += LIMIT_BYTES // 50
+    assert budget.find_closed_account() is TrafficAccount.RETRY
+    assert budget.try_spend(TrafficAccount.CONSENSUS, 100)
+
+
+@pytest.mark.parametrize("sent_bytes", [LIMIT_BYTES, 3 * LIMIT_BYTES])
+def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters, sent_bytes):
+    budget.set_headroom(10_000)
+    counters.sent_bytes = sent_bytes
+    budget.renew_window()
+    assert budget.get_available_bytes(TrafficAccount.CONSENSUS) == LIMIT_BYTES // 2
+    assert 0 < budget.get_available_bytes(TrafficAccount.EXCHANGE) <= LIMIT_BYTES // 2 - 20_000
+
+
+def test_upkeep_funds_polls_in_a_full_window_but_not_beyond_the_cap(budget, counters):
     counters.sent_bytes = LIMIT_BYTES
-    budget.renew_window(0.5)
-    assert [account for account in TrafficAccount if not budget.try_spend(account, 1)] == [TrafficAccount.EXCHANGE]
+    budget.refill_upkeep()
+    assert budget.try_spend(TrafficAccount.POLLING, 1500)
+    assert not budget.try_spend(TrafficAccount.POLLING, 1)
+    counters.sent_bytes = CAP_BYTES - 500
+    budget.refill_upkeep()
+    assert not budget.try_spend(TrafficAccount.POLLING, 1)
 
 
 def test_open_reservation_counts_against_the_next_window(budget):
@@ -85,7 +115,7 @@ def test_open_reservation_counts_against_the_next_window(budget):
 
 def test_lag_funds_only_downloads_of_a_resync(budget):
     sync_bytes, resync_bytes = map(budget.get_available_bytes, (TrafficAccount.SYNC, TrafficAccount.RESYNC))
-    budget.set_lag(3)
+    budget.lag_epoch_count = 3
     assert budget.get_available_bytes(TrafficAccount.SYNC) == sync_bytes
     assert budget.get_available_bytes(TrafficAccount.RESYNC) == resync_bytes + 3 * LIMIT_BYTES
 

@@ -1,46 +1,102 @@
-"""Throttles, and the cost of keeping paths open."""
+"""Credit, and the cost of keeping paths open."""
 
 import pytest
 
+from loom_mesh.network import wire
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from tests.network.test_connectivity import add_founders, add_home_node, is_delivered, start_hosts
 
 
-def send_requests(sender, receiver, account, count):
-    """Return the number of requests that no throttle has stopped."""
+def route_messages(receiver, reply=None):
+    """The first byte of each payload names its account."""
+
+    def handle_message(peer, payload):
+        receiver.record_message(peer, payload)
+        receiver.endpoint.record_request(peer.transport_key, TrafficAccount(payload[0]))
+        if reply and not receiver.endpoint.is_throttled(peer.transport_key, TrafficAccount(payload[0])):
+            receiver.endpoint.send_message(peer, reply, Priority.CONTROL)
+
+    receiver.endpoint._on_message = handle_message
+
+
+def send_request(sender, receiver, account):
+    if not sender.endpoint.is_throttled(receiver.key, account):
+        sender.endpoint.send_message(receiver.peer, bytes([account]) * 100, Priority.CONTROL)
+
+
+def send_requests(sender, receiver, account, count, reply=None):
+    """Return the number of requests that had credit."""
+    route_messages(receiver, reply)
     previous_count = len(receiver.payloads)
     for _ in range(count):
-        if not sender.endpoint.is_throttled(receiver.key, account):
-            assert is_delivered(sender, receiver, timeout_seconds=0.2, byte_count=20)
-            receiver.endpoint.record_request(sender.key, account)
+        send_request(sender, receiver, account)
         sender.network.advance_time(1)
     return len(receiver.payloads) - previous_count
+
+
+@pytest.fixture
+def revoked_pair(network):
+    sender, receiver = network.add_host(), network.add_host()
+    receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
+    assert send_requests(sender, receiver, TrafficAccount.SYNC, 10) == 1
+    return sender, receiver
 
 
 def count_bytes(host):
     return host.endpoint.sent_bytes + host.endpoint.received_bytes
 
 
-def test_throttle_stops_only_the_closed_accounts_and_ends_with_the_epoch(network):
+def test_credit_costs_no_byte_in_a_window_with_room(network):
     sender, receiver = network.add_host(), network.add_host()
     assert send_requests(sender, receiver, TrafficAccount.EXCHANGE, 10) == 10
+    assert sender.endpoint.sent_bytes == 10 * wire.compute_wire_bytes(100, sender.limits.datagram_bytes)
+    assert receiver.endpoint.sent_bytes == 0
+
+
+def test_revocation_stops_only_the_closed_accounts(network):
+    sender, receiver = network.add_host(), network.add_host()
     receiver.endpoint.budget.set_headroom(20_000)
     receiver.endpoint.sent_bytes = int(0.75 * receiver.limits.window_limit_bytes)
     assert send_requests(sender, receiver, TrafficAccount.EXCHANGE, 10) == 2
     assert send_requests(sender, receiver, TrafficAccount.POLLING, 10) == 10
-    sender.endpoint.budget.start_window(1)
-    assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.EXCHANGE)
+
+
+def test_reply_carries_the_revocation(network):
+    sender, receiver = network.add_host(), network.add_host()
+    receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
+    assert send_requests(sender, receiver, TrafficAccount.POLLING, 10, reply=b"reply") == 1
+    assert (sender.payloads, len(receiver.get_sent_packets())) == ([b"reply"], 1)
+
+
+def test_reply_and_commit_certificate_need_no_credit(revoked_pair):
+    sender, receiver = revoked_pair
+    assert send_requests(sender, receiver, TrafficAccount.FINALITY, 2) == 2
+    assert send_requests(receiver, sender, TrafficAccount.SYNC, 1, reply=bytes([TrafficAccount.SYNC])) == 1
+    assert receiver.payloads[-1] == bytes([TrafficAccount.SYNC])
+
+
+@pytest.mark.parametrize("account", [TrafficAccount.CONSENSUS, TrafficAccount.EXCHANGE])
+def test_lagging_receiver_gets_one_window_of_bytes_from_many_senders(network, account):
+    receiver, senders = network.add_host(peer_quota_bytes=7000), [network.add_host() for _ in range(50)]
+    receiver.endpoint.budget.set_headroom(5000)
+    route_messages(receiver)
+    for second in range(40):
+        for sender in senders:
+            sender.endpoint.budget.start_window(second // 20)
+            send_request(sender, receiver, account)
+            network.advance_time(1 / len(senders))
+    assert 0.85 < count_bytes(receiver) / receiver.limits.window_limit_bytes < 1 / 0.95
 
 
 def test_requests_to_a_full_window_grow_with_the_logarithm_of_its_duration(network):
     sender, receiver = network.add_host(), network.add_host()
     receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
-    assert send_requests(sender, receiver, TrafficAccount.POLLING, 50) == 2
+    assert send_requests(sender, receiver, TrafficAccount.POLLING, 50) == 1
     assert 0 < send_requests(sender, receiver, TrafficAccount.POLLING, 4000) <= 8
 
 
-def test_peers_that_exceed_their_quota_cause_no_throttle_of_others(network):
+def test_peers_that_exceed_their_quota_cause_no_revocation_for_others(network):
     sender, receiver = network.add_host(), network.add_host()
     for flooder in [network.add_host() for _ in range(30)] * 20:
         flooder.endpoint.send_message(receiver.peer, bytes(500), Priority.BULK)
@@ -75,10 +131,28 @@ def test_stalled_node_sends_few_keepalives_and_is_reachable_afterwards(network):
     assert is_delivered(sender, host, timeout_seconds=20)
 
 
-@pytest.mark.parametrize(("method_name", "argument"), [("set_lag", 3), ("renew_window", 0.5)])
-def test_throttle_ends_with_a_block_that_the_sender_lacks_or_with_a_renewal(network, method_name, argument):
-    sender, receiver = network.add_host(), network.add_host()
-    receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
-    assert send_requests(sender, receiver, TrafficAccount.SYNC, 10) == 2
-    getattr(sender.endpoint.budget, method_name)(argument)
+@pytest.mark.parametrize("method_name", ["start_window", "renew_window"])
+def test_receiver_grants_credit_again_with_its_own_allowance(network, revoked_pair, method_name):
+    sender, receiver = revoked_pair
+    sender.endpoint.budget.start_window(1)
+    assert sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)
+    getattr(receiver.endpoint.budget, method_name)()
+    network.advance_time(0.1)
+    assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)
+
+
+def test_any_short_datagram_of_a_restarted_receiver_is_a_grant(network, revoked_pair):
+    sender, receiver = revoked_pair
+    receiver.restart_endpoint()
+    receiver.endpoint.send_message(sender.peer, b"poll", Priority.CONTROL)
+    network.advance_time(2)
+    assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)
+
+
+@pytest.mark.parametrize(("epoch", "lag_epoch_count", "seconds"), [(2, 0, 0), (0, 3, 0), (0, 0, 120)])
+def test_revocation_expires_if_the_grant_is_lost(network, revoked_pair, epoch, lag_epoch_count, seconds):
+    sender, receiver = revoked_pair
+    sender.endpoint.budget.start_window(epoch)
+    sender.endpoint.budget.lag_epoch_count = lag_epoch_count
+    network.advance_time(seconds)
     assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)

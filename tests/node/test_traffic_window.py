@@ -2,51 +2,71 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import create_plan
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.node.traffic_window import TrafficWindow
+from loom_mesh.overlay.progress import ProgressMonitor
+from loom_mesh.overlay.timing import Timing
 
-EPOCH_SECONDS = 240
-
-
-@pytest.fixture
-def node():
-    plan, clock = create_plan(RunConfig(), 32), SimpleNamespace(time=lambda: 0)
-    counters = SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
-    budget = TrafficBudget(plan.usable_traffic_bytes, counters)
-    window = TrafficWindow(clock, budget, plan, epoch=5)
-    return SimpleNamespace(clock=clock, counters=counters, budget=budget, window=window)
+LIMIT_BYTES = 77_000
 
 
-def test_paths_stay_funded_beyond_the_ceiling_of_their_account(node):
-    account = TrafficAccount.TRANSPORT
-    assert node.budget.try_spend(account, node.budget.get_available_bytes(account))
+class Node:
+    def __init__(self, epoch_seconds=12, period_seconds=42):
+        self.now, self.tick_seconds = 0.0, min(20, epoch_seconds / 2)
+        clock = SimpleNamespace(time=lambda: self.now)
+        self.counters = SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
+        self.budget = TrafficBudget(LIMIT_BYTES, self.counters)
+        self.progress = ProgressMonitor(clock, Timing(epoch_seconds, 0, period_seconds / 80, 2000), 5)
+        self.window = TrafficWindow(clock, self.budget, self.progress, period_seconds, epoch=5)
+
+    def advance_time(self, seconds, is_stalled=True, certified_epoch=5):
+        end_time = self.now + seconds
+        while self.now < end_time:
+            self.window.handle_tick(is_stalled, certified_epoch)
+            self.now += self.tick_seconds
+        self.window.handle_tick(is_stalled, certified_epoch)
+
+
+def test_paths_stay_funded_beyond_the_ceiling_of_their_account():
+    node, account = Node(epoch_seconds=240), TrafficAccount.TRANSPORT
+    while byte_count := node.budget.get_available_bytes(account):
+        assert node.budget.try_spend(account, byte_count)
     assert not node.budget.try_spend(account, 100)
-    node.clock.time = lambda: EPOCH_SECONDS
-    node.window.refill_upkeep(is_stalled=False)
+    node.advance_time(240, is_stalled=False)
     assert node.budget.try_spend(account, 100)
 
 
-@pytest.mark.parametrize("has_timed_out", [False, True])
-def test_allowance_renews_two_long_epochs_after_a_timeout(node, has_timed_out):
-    if has_timed_out:
-        node.window.record_timeout()
-    for count in range(3):
-        node.clock.time = (count * EPOCH_SECONDS).__float__
-        node.window.renew_allowance(EPOCH_SECONDS, certified_epoch=5)
-        assert node.budget.is_extended() == (has_timed_out and count == 2)
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_full_window_renews_after_one_period_once_the_funded_views_have_failed(is_stalled):
+    node = Node()
+    node.counters.sent_bytes = LIMIT_BYTES
+    node.advance_time(36, is_stalled)
+    assert not node.budget.is_extended()
+    node.advance_time(6, is_stalled)
+    assert node.budget.try_spend(TrafficAccount.RETRY, 10_000) == is_stalled
 
 
-@pytest.mark.parametrize(("seconds", "is_open"), [(386, False), (387, True)])
-def test_overlong_window_reopens_the_exchange_and_still_reports_its_bytes(node, seconds, is_open):
-    node.counters.sent_bytes, node.clock.time = 90_000, lambda: seconds
-    node.window.restart_overlong_window(EPOCH_SECONDS, max_wait_seconds=387)
-    assert node.budget.try_spend(TrafficAccount.EXCHANGE, 10_000) == is_open
-    assert node.budget.count_epoch_bytes() == 90_000
+def test_window_with_room_renews_only_in_a_pause():
+    node = Node()
+    node.advance_time(node.progress.pause_seconds + 30)
+    assert not node.budget.is_extended()
+    node.advance_time(24)
+    assert node.budget.is_extended()
 
 
-def test_renewal_leaves_room_although_votes_have_exceeded_the_limit(node):
-    node.counters.sent_bytes = int(1.6 * node.budget.get_limit_bytes())
-    node.budget.renew_window(0.5)
-    assert node.budget.try_spend(TrafficAccount.TRANSPORT, 10_000)
+@pytest.mark.parametrize(("epoch_seconds", "period_seconds"), [(0.3, 1), (12, 42), (60, 1.6), (240, 42)])
+def test_allowance_renews_at_half_the_permitted_rate_at_most(epoch_seconds, period_seconds):
+    node = Node(epoch_seconds, period_seconds)
+    for _ in range(100):
+        node.counters.sent_bytes = node.budget.get_limit_bytes()
+        node.advance_time(epoch_seconds)
+        assert node.budget.get_limit_bytes() <= LIMIT_BYTES * (1 + node.now / period_seconds / 2)
+    assert node.budget.get_limit_bytes() > 10 * LIMIT_BYTES
+
+
+def test_missed_epochs_renew_the_allowance_no_faster_than_the_mesh_can_finalize_them():
+    node = Node()
+    node.advance_time(24, certified_epoch=100)
+    assert node.budget.get_limit_bytes() == 2 * LIMIT_BYTES
+    node.window.start_window(100)
+    assert node.budget.get_limit_bytes() == LIMIT_BYTES

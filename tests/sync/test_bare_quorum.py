@@ -33,5 +33,5 @@ def test_renewal_funds_a_download_although_votes_have_filled_the_window():
     budget = TrafficBudget(80_000, counters)
     counters.sent_bytes = 200_000
     assert budget.get_available_bytes(TrafficAccount.RESYNC) == 0
-    budget.renew_window(0.5)
+    budget.renew_window()
     assert budget.get_available_bytes(TrafficAccount.RESYNC) >= 5000

@@ -29,9 +29,9 @@ from loom_mesh.network.path_messages import (
     Challenge,
     Confirmation,
     DialRequest,
+    Grant,
     Lookup,
     PathMessage,
-    Throttle,
     decode_path_message,
 )
 from loom_mesh.network.paths import PathManager
@@ -80,7 +80,7 @@ class Endpoint:
         )
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
         self._meter = Meter(clock, limits, self.budget)
-        self._flow_control = FlowControl(clock, self.budget, limits.window_seconds)
+        self._flow_control = FlowControl(clock, self.budget, limits.window_seconds, self._send_grant)
         self._pacer = Pacer(clock, limits, self._congestion.uplink, self._send_fragment)
         self._repair_buffer = RepairBuffer(limits)
         self._reassembler = Reassembler(clock, limits, self._send_nack)
@@ -119,12 +119,11 @@ class Endpoint:
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
         session = self._sessions.get_session(transport_key)
-        return session is not None and self._flow_control.is_throttled(session, account)
+        return session is not None and not self._flow_control.has_credit(session, account)
 
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
-        session = self._sessions.get_session(transport_key)
-        if session and session.path.address and (throttle := self._flow_control.create_throttle(session, account)):
-            self._paths.send_reply(session, session.path.address, throttle)
+        if session := self._sessions.get_session(transport_key):
+            self._flow_control.record_message(session, account)
 
     def set_neighbors(
         self, current_keys: Iterable[bytes], upcoming_seconds: Mapping[bytes, float] | None = None
@@ -263,6 +262,8 @@ class Endpoint:
     ) -> None:
         kind, byte_count = data[0] & wire.KIND_MASK, wire.count_ip_bytes(data, address)
         sequence, body = wire.decode_sequence(plaintext), plaintext[wire.SEQUENCE_BYTES :]
+        closed_account, body = wire.split_revocation(data[0], body)
+        self._flow_control.begin_datagram(session, byte_count)
         is_fragment = kind in (Kind.SHORT_FRAGMENT, Kind.LONG_FRAGMENT)
         payload, previous_progress_bytes = None, session.inbound_progress_bytes
         try:
@@ -275,6 +276,8 @@ class Endpoint:
                 self._discard_duplicate(session, is_fragment, byte_count)
             else:
                 self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
+                if sequence == session.highest_sequence and wire.is_short_datagram(kind, len(body)):
+                    self._flow_control.handle_credit(session, closed_account)
                 if fragment:
                     payload = self._receive_first_fragment(session, is_registered, sequence, fragment, byte_count)
                 elif kind == Kind.MESSAGE:
@@ -291,6 +294,7 @@ class Endpoint:
         self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
             self._deliver_payload(session, payload)
+        self._flow_control.end_datagram()
 
     def _deliver_payload(self, session: Session, payload: bytes) -> None:
         if not self._relay.is_envelope(payload):
@@ -371,8 +375,6 @@ class Endpoint:
             self.uplink_bytes_per_second = self._congestion.mean_rate
         elif kind == Kind.PATH and is_within_quota:
             match path_message := decode_path_message(body):
-                case Throttle():
-                    self._flow_control.handle_throttle(session, path_message)
                 case Lookup() | DialRequest() | AddressRecord() | Challenge():
                     self.record_request(session.transport_key, TrafficAccount.TRANSPORT)
                     if not self._admit_path_request(session, is_registered, path_message):
@@ -397,7 +399,8 @@ class Endpoint:
             return self._relay.send_datagram(session, data)
         if not (is_funded or self._has_short_queue()):
             return False
-        return self._send_maintenance(session, address, Kind.HANDSHAKE, data, is_funded) > 0
+        account = None if is_funded else TrafficAccount.TRANSPORT
+        return self._send_maintenance(session, address, Kind.HANDSHAKE, data, account) > 0
 
     def get_introduction(self, session: Session) -> bytes | None:
         return self._introduction if session.is_key_unknown or self._needs_introduction(session) else None
@@ -426,6 +429,8 @@ class Endpoint:
             is_short = message.fragment_count == 1
             if not (is_short and self._meter.try_spend_unregistered_quota(message.get_wire_bytes())):
                 message.priority = Priority.BACKGROUND
+        if message.priority <= Priority.CONTROL and wire.is_short_datagram(message.kind, len(message.payload)):
+            self._flow_control.record_reply(session)
         self._pacer.queue_message(message)
 
     def send_path_message(
@@ -433,17 +438,17 @@ class Endpoint:
     ) -> int:
         if self._handshaker.needs_handshake(session, message):
             return self._handshaker.defer_message(session, address, message, max_bytes)
-        if not self._has_short_queue() and not isinstance(message, Confirmation):
+        if not self._has_short_queue() and not isinstance(message, Grant | Confirmation):
             return 0  # The peer would have asked another node by the time that this arrived.
         is_request = isinstance(message, Lookup | DialRequest | AddressRecord)
-        if is_request and self._flow_control.is_throttled(session, TrafficAccount.TRANSPORT):
+        if is_request and not self._flow_control.has_credit(session, TrafficAccount.TRANSPORT):
             return 0
         if isinstance(message, Lookup) and (introduction := self._create_introduction(session)):
             self._paths.submit_message(introduction)
         body = msgspec.msgpack.encode(message)
-        return self._send_maintenance(
-            session, address, Kind.PATH, body, isinstance(message, Throttle | Confirmation), max_bytes
-        )
+        account = TrafficAccount.FINALITY if isinstance(message, Grant) else TrafficAccount.TRANSPORT
+        is_prepaid = isinstance(message, Confirmation)
+        return self._send_maintenance(session, address, Kind.PATH, body, None if is_prepaid else account, max_bytes)
 
     def send_datagram(self, data: bytes, address: Address) -> None:
         if self._try_charge_plain_datagram(data, address):
@@ -467,10 +472,14 @@ class Endpoint:
         self.sent_bytes += is_charged * byte_count
         return is_charged
 
+    def _send_grant(self, session: Session) -> None:
+        if session.path.address:
+            self._paths.send_reply(session, session.path.address, Grant())
+
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.path.address:
-            is_requested = message.admission is Admission.REQUESTED
-            if self._send_maintenance(message.session, address, Kind.NACK, body, is_requested):
+            account = None if message.admission is Admission.REQUESTED else TrafficAccount.TRANSPORT
+            if self._send_maintenance(message.session, address, Kind.NACK, body, account):
                 nack = wire.decode_nack(body)
                 count = message.session.expected_duplicate_count + nack.tail_count + len(nack.lost_indices)
                 message.session.expected_duplicate_count = min(count, _MAX_EXPECTED_DUPLICATES)
@@ -481,16 +490,23 @@ class Endpoint:
         address: Address,
         kind: Kind,
         body: bytes,
-        is_requested: bool = False,
+        account: TrafficAccount | None = TrafficAccount.TRANSPORT,
         max_bytes: float = math.inf,
     ) -> int:
-        """Return the IP bytes that were queued."""
-        message = OutboundMessage(session, kind, body, Priority.CONTROL, None)
+        """Return the IP bytes that were queued. Without `account`, they are paid for already."""
+        priority = Priority.LIVENESS if account is TrafficAccount.FINALITY else Priority.CONTROL
+        message = OutboundMessage(session, kind, body, priority, None)
         message.set_route(address, self._limits.datagram_bytes)
         if message.get_wire_bytes() > max_bytes:
             return 0
-        if not is_requested and not self.budget.try_spend(TrafficAccount.TRANSPORT, message.get_wire_bytes()):
+        byte_count = message.get_wire_bytes() + (kind is Kind.PATH)  # It may carry a revocation.
+        if account is TrafficAccount.FINALITY:
+            if not self.budget.try_spend_grant(byte_count):
+                return 0
+        elif account and not self.budget.try_spend(account, byte_count):
             return 0
+        if kind is Kind.PATH:
+            self._flow_control.record_reply(session)
         self._counters[f"sent_{kind.name.lower()}_datagrams"] += 1
         self._pacer.queue_message(message)
         return message.get_wire_bytes()
@@ -515,6 +531,7 @@ class Endpoint:
         if message.sequence is None or (keys := message.session.keys) is None:
             return
         kind: Kind
+        has_revocation = False
         kind, body, session, requests_report = message.kind, message.payload, message.session, False
         if message.fragment_count > 1:
             kind, body = wire.encode_fragment(body, index, message.fragment_count, is_repair)
@@ -528,7 +545,9 @@ class Endpoint:
                 requests_report = self._congestion.record_fragment(
                     session.flow, fragment_id, remaining_count, self._clock.time()
                 )
-        header = wire.encode_header(kind, self.transport_key, requests_report)
+        elif wire.is_short_datagram(kind, len(body)) and (account := self._flow_control.announce_credit(session)):
+            body, has_revocation = bytes([account]) + body, True
+        header = wire.encode_header(kind, self.transport_key, requests_report, has_revocation)
         plaintext = message.sequence.to_bytes(wire.SEQUENCE_BYTES) + body
         data = wire.encrypt_datagram(keys.send_cipher, header, plaintext)
         path = message.session.path

@@ -1,45 +1,121 @@
-"""Backpressure: a node whose budget has closed an account tells its peers to stop the requests of that account."""
+"""The credit that a receiver grants each peer: the accounts whose messages that peer may send.
+
+Credit stands until the receiver revokes it, so a healthy epoch spends no byte on it. Credit cannot deadlock, because:
+1. Each short datagram to a peer repeats that peer's revocation, and one without a revocation is a grant.
+2. A receiver grants again when its own window starts or renews. After a restart, any of its datagrams does.
+3. A reply and a FINALITY message need no credit.
+4. A revocation expires, in case the grant is lost.
+"""
 
 import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
-from loom_mesh.network.path_messages import Throttle
-from loom_mesh.network.sessions import Session
+from loom_mesh.network.sessions import Revocation, Session
 
-MAX_THROTTLE_COUNT = 80  # Per allowance. They fit between the limit of the budget and the cap.
+PEER_CREDIT_BYTES = 200  # A vote, and the datagram that revokes the credit.
+MIN_EXCESS_BYTES = 200
+_EXPIRY_EPOCHS = _EXPIRY_PERIODS = 2
+
+
+@dataclass(slots=True)
+class _Sender:
+    """A peer that has sent in the current window."""
+
+    last_account: TrafficAccount  # The least urgent one that it has used.
+    closed_account: TrafficAccount | None = None  # As this node last told it.
+    excess_bytes: int = 0  # Received in closed accounts.
+    max_excess_bytes: int = MIN_EXCESS_BYTES  # From then on, it gets a datagram that only revokes its credit.
+    notice_time: float = math.inf  # Of the latest such datagram.
 
 
 class FlowControl:
-    def __init__(self, clock: Clock, budget: TrafficBudget, min_throttle_seconds: float) -> None:
-        self._clock, self._budget, self._min_throttle_seconds = clock, budget, min_throttle_seconds
-        self._allowance_id, self._first_refusal_time, self._throttle_count = (-1, 0), 0.0, 0
-        self._refusal_counts: dict[tuple[bytes, TrafficAccount], tuple[int, float]] = {}  # With expiry times.
+    def __init__(
+        self, clock: Clock, budget: TrafficBudget, period_seconds: float, send_grant: Callable[[Session], None]
+    ) -> None:
+        """`send_grant` queues a datagram that carries nothing but the peer's credit."""
+        self._clock, self._budget, self._period_seconds, self._send_grant = clock, budget, period_seconds, send_grant
+        self._senders: dict[Session, _Sender] = {}
+        self._window_index = budget.window_index
+        self._requester: Session | None = None  # The sender of the datagram that is being handled.
+        self._request_bytes, self._is_notice_due = 0, False
+        budget.on_allowance = self._renew_grants
 
-    def create_throttle(self, session: Session, account: TrafficAccount) -> Throttle | None:
-        """Return the reply, if any, to a request of `account`. The longer a window stays full, the longer it lasts."""
-        budget, now = self._budget, self._clock.time()
-        if (closed_account := budget.find_closed_account()) is None or account < closed_account:
+    # Receiving
+
+    def begin_datagram(self, session: Session, byte_count: int) -> None:
+        self._requester, self._request_bytes, self._is_notice_due = session, byte_count, False
+
+    def record_message(self, session: Session, account: TrafficAccount) -> None:
+        if account is TrafficAccount.FINALITY:
+            return
+        if (sender := self._senders.get(session)) is None:
+            sender = self._senders[session] = _Sender(account)
+            self._budget.credit_bytes += PEER_CREDIT_BYTES
+        sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
+        if closed_account and account >= closed_account and session is self._requester:
+            if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
+                sender.excess_bytes = sender.max_excess_bytes = 0
+            sender.excess_bytes += self._request_bytes
+            is_urgent = closed_account is TrafficAccount.CONSENSUS and closed_account != sender.closed_account
+            self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
+
+    def record_reply(self, session: Session) -> None:
+        """A short datagram to `session` will leave soon."""
+        self._is_notice_due &= session is not self._requester
+
+    def end_datagram(self) -> None:
+        """A notice and the later grant cost bytes too, so the peer must first have sent more. Repeats back off."""
+        session, self._requester = self._requester, None
+        if self._is_notice_due and session and (sender := self._senders.get(session)):
+            sender.max_excess_bytes = sender.excess_bytes + max(sender.excess_bytes // 2, MIN_EXCESS_BYTES)
+            sender.notice_time = self._clock.time()
+            self._send_grant(session)
+
+    def announce_credit(self, session: Session) -> TrafficAccount | None:
+        """Return the first revoked account, for a short datagram that leaves now."""
+        if (sender := self._senders.get(session)) is None:
             return None
-        if self._allowance_id != (allowance_id := (budget.window_index, budget.get_limit_bytes())):
-            self._allowance_id, self._first_refusal_time, self._throttle_count = allowance_id, now, 0
-            self._refusal_counts.clear()
-        seconds = math.ceil(max(self._min_throttle_seconds, 2 * (now - self._first_refusal_time)))
-        count, expiry_time = self._refusal_counts.get((session.transport_key, closed_account), (0, now))
-        count, expiry_time = (count + 1, expiry_time) if now < expiry_time else (1, now + seconds)
-        self._refusal_counts[session.transport_key, closed_account] = count, expiry_time
-        # A throttle costs as much as a request, so it waits for a second one. Repeats back off.
-        if count == 1 or count.bit_count() > 1 or self._throttle_count >= MAX_THROTTLE_COUNT:
-            return None
-        self._throttle_count += 1
-        return Throttle(closed_account, budget.epoch, seconds)
+        closed_account = self._find_revoked_account(sender)
+        change = (sender.closed_account is TrafficAccount.CONSENSUS) - (closed_account is TrafficAccount.CONSENSUS)
+        self._budget.credit_bytes += change * PEER_CREDIT_BYTES
+        sender.closed_account = closed_account
+        return closed_account
 
-    def handle_throttle(self, session: Session, throttle: Throttle) -> None:
-        session.throttle = throttle.account, throttle.epoch, self._clock.time() + throttle.seconds
-        session.throttle_extension_count = self._budget.extension_count
+    def _find_revoked_account(self, sender: _Sender) -> TrafficAccount | None:
+        """A peer learns only of accounts that it uses, because each revocation costs a grant later."""
+        closed_account = self._budget.find_closed_account()
+        return closed_account if closed_account and closed_account <= sender.last_account else None
 
-    def is_throttled(self, session: Session, account: TrafficAccount) -> bool:
-        """A throttle ends with the peer's allowance: at the next block, even if this node lags, or at a renewal."""
-        closed_account, epoch, end_time = session.throttle
-        is_current = self._budget.epoch <= epoch and session.throttle_extension_count == self._budget.extension_count
-        return is_current and self._clock.time() < end_time and account >= closed_account
+    def _renew_grants(self) -> None:
+        senders = list(self._senders.items())
+        if self._window_index != self._budget.window_index:
+            self._window_index, self._senders = self._budget.window_index, {}
+        for session, sender in senders:
+            sender.excess_bytes, sender.max_excess_bytes, sender.notice_time = 0, MIN_EXCESS_BYTES, math.inf
+            if sender.closed_account and sender.closed_account != self._find_revoked_account(sender):
+                self._send_grant(session)
+
+    # Sending
+
+    def handle_credit(self, session: Session, closed_account: int | None) -> None:
+        """`closed_account` is from the newest short datagram of `session`."""
+        if closed_account is None:
+            session.revocation = None
+            return
+        previous, now, epoch = session.revocation, self._clock.time(), self._get_mesh_epoch()
+        start_time = previous.start_time if previous and epoch < previous.end_epoch else now
+        end_time = now + max(_EXPIRY_PERIODS * self._period_seconds, now - start_time)
+        account = max(closed_account, TrafficAccount.CONSENSUS)
+        session.revocation = Revocation(account, start_time, end_time, epoch + _EXPIRY_EPOCHS)
+
+    def has_credit(self, session: Session, account: TrafficAccount) -> bool:
+        revocation = session.revocation
+        if revocation is None or account < revocation.account or session is self._requester:
+            return True
+        return self._clock.time() >= revocation.end_time or self._get_mesh_epoch() >= revocation.end_epoch
+
+    def _get_mesh_epoch(self) -> int:
+        return self._budget.epoch + self._budget.lag_epoch_count

@@ -84,10 +84,10 @@ class Transport(Protocol):
         """Queue a message. With `introduce`, a handshake carries the whole key, which the receiver may not know."""
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
-        """Return whether a peer has asked for no requests of `account`."""
+        """Return whether a peer has revoked this node's credit for `account`. A reply needs none."""
 
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
-        """A peer has sent a request of `account`. Throttle the peer if the budget has closed that account."""
+        """A peer has sent a message of `account`. Revoke its credit if the budget has closed that account."""
 
     def set_neighbors(
         self, current_keys: Iterable[bytes], upcoming_seconds: Mapping[bytes, float] | None = None

@@ -8,7 +8,6 @@ from msgspec import Meta, Struct
 from loom_mesh.chain.reachability import Reachability
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
-from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.cipher import KEY_BYTES
 from loom_mesh.network.wire import MalformedDatagramError
 
@@ -89,12 +88,8 @@ class DialRequest(PathStruct, frozen=True, tag=7):
     relay_prefix: KeyPrefix = b""  # The public node that should send those datagrams, if not the receiver.
 
 
-class Throttle(PathStruct, frozen=True, tag=8):
-    """Asks for no requests of `account` or a later one, until `seconds` have passed or the epoch after `epoch` ends."""
-
-    account: TrafficAccount
-    epoch: Number
-    seconds: Number
+class Grant(PathStruct, frozen=True, tag=8):
+    """Carries only the credit that every short datagram has."""
 
 
 class Confirmation(PathStruct, frozen=True, tag=12):
@@ -110,7 +105,7 @@ PathMessage: TypeAlias = (
     | LookupReply
     | Connect
     | DialRequest
-    | Throttle
+    | Grant
     | Confirmation
 )
 

@@ -8,6 +8,7 @@ import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 
@@ -57,6 +58,15 @@ class SessionKeys:
     def is_expired(self, now: float) -> bool:
         lifetime_seconds = KEY_LIFETIME_SECONDS * (1 + self.peer_session_id % 256 / 512)
         return now > self.creation_time + lifetime_seconds or 2 * self.sent_count > MAX_MESSAGES_PER_KEY
+
+
+class Revocation(NamedTuple):
+    """The peer grants no credit for `account` or later ones. That ends at `end_time` or `end_epoch` at the latest."""
+
+    account: int
+    start_time: float
+    end_time: float
+    end_epoch: int
 
 
 @dataclass(slots=True)
@@ -114,8 +124,7 @@ class Session:
     keepalive_count: int = 0  # Likewise.
     path_request_count: int = 0  # Likewise.
     flood_window_index: int = -2  # The latest one in which it exceeded its quota.
-    throttle: tuple[int, int, float] = (0, 0, -math.inf)  # The account, epoch and end time of its latest Throttle.
-    throttle_extension_count: int = 0  # Of this node's budget, when that Throttle arrived.
+    revocation: Revocation | None = None
     grants: list[tuple[float, int]] = field(default_factory=list)  # Expiry time and IP bytes, oldest first.
 
     flow: PeerFlow | None = None  # Created for the first fragmented message.

@@ -1,6 +1,6 @@
 """The datagram format. Integers are big-endian.
 
-header      version (3 bits), report flag, an unused bit, kind (3 bits); the prefix of the sender's key
+header      version (3 bits), report flag, revocation flag, kind (3 bits); the prefix of the sender's key
 nonce       the message's sequence number (3 bytes); in a fragment, its index and the fragment count
 encrypted   a body that depends on the kind
 tag         8 bytes; authenticates the header too
@@ -19,6 +19,8 @@ from loom_mesh.network.interface import Address
 VERSION = 4
 VERSION_SHIFT = 5
 REPORT_FLAG = 0x10  # The receiver of this fragment answers with a REPORT.
+REVOCATION_FLAG = 0x08  # In a short datagram: the body starts with the first account that has no credit.
+MAX_SHORT_BODY_BYTES = 160  # With that byte, it fits the smallest permitted datagram.
 KIND_MASK = 0x07
 HEADER_BYTES = 1 + KEY_PREFIX_BYTES
 SEQUENCE_BYTES = 3
@@ -107,8 +109,11 @@ def compute_wire_bytes(payload_bytes: int, datagram_bytes: int, ip_header_bytes:
     return payload_bytes + fragment_count * (ip_header_bytes + compute_overhead_bytes(fragment_count))
 
 
-def encode_header(kind: Kind, transport_key: bytes, requests_report: bool = False) -> bytes:
-    return bytes([VERSION << VERSION_SHIFT | requests_report * REPORT_FLAG | kind]) + transport_key[:KEY_PREFIX_BYTES]
+def encode_header(
+    kind: Kind, transport_key: bytes, requests_report: bool = False, has_revocation: bool = False
+) -> bytes:
+    flags = requests_report * REPORT_FLAG | has_revocation * REVOCATION_FLAG
+    return bytes([VERSION << VERSION_SHIFT | flags | kind]) + transport_key[:KEY_PREFIX_BYTES]
 
 
 def is_handshake(data: bytes) -> bool:
@@ -140,6 +145,17 @@ def decrypt_datagram(cipher: Cipher, data: bytes) -> bytes:
     header = data[:HEADER_BYTES]
     nonce, body = _split_nonce(header, data[HEADER_BYTES:])
     return nonce + cipher.decrypt(nonce.ljust(NONCE_BYTES, b"\0"), body, header)
+
+
+def is_short_datagram(kind: int, body_bytes: int) -> bool:
+    """Return whether it carries credit. A fragment cannot, because its repair must repeat the plaintext."""
+    return kind in (Kind.MESSAGE, Kind.PATH) and body_bytes <= MAX_SHORT_BODY_BYTES
+
+
+def split_revocation(first_byte: int, body: bytes) -> tuple[int | None, bytes]:
+    if first_byte & REVOCATION_FLAG and body and is_short_datagram(first_byte & KIND_MASK, len(body) - 1):
+        return body[0], body[1:]
+    return None, body
 
 
 def encode_fragment(payload: bytes, fragment_index: int, fragment_count: int, is_repair: bool) -> tuple[Kind, bytes]:

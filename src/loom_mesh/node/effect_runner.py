@@ -6,6 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.node.message_router import MessageRouter
@@ -70,9 +71,11 @@ class EffectRunner:
         local, transport = self._services.local, self._environment.transport
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
-        account = self._router.get_throttled_account(effect.message)
+        credit_account = self._router.get_account(effect.message)
+        is_refined = credit_account in (TrafficAccount.FINALITY, TrafficAccount.RETRY)
+        account = credit_account if is_refined else effect.account
         for receiver in effect.receivers:
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
-            is_skipped = receiver == local.node_id or (account and transport.is_throttled(peer.transport_key, account))
-            if not is_skipped and (effect.is_charged or transport.budget.try_spend(effect.account, byte_count)):
+            is_skipped = receiver == local.node_id or transport.is_throttled(peer.transport_key, credit_account)
+            if not is_skipped and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
                 transport.send_message(peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown)

@@ -99,8 +99,7 @@ class Finalizer:
         epoch = self._ledger.certified_epoch = effect.certificate.topic.epoch
         if effect.phase_seconds is not None:
             services.estimator.record_phase(effect.phase_seconds, len(services.tip.state.registry))
-        if effect.is_live:
-            self._network.handle_live_certificate(epoch)
+        self._network.handle_certificate(epoch)
         services.poller.record_commit_certificate(effect.certificate)
         self._await_block(effect.certificate, effect.is_live)
 

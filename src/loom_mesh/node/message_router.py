@@ -36,8 +36,8 @@ class _Route:
     condition: Callable[[Any], object] | None
     accepts_banned: bool
 
-    def get_account(self, message: Message) -> TrafficAccount | None:
-        return self.account(message) if callable(self.account) else self.account
+    def get_account(self, message: Message) -> TrafficAccount:
+        return (self.account(message) if callable(self.account) else self.account) or TrafficAccount.CONSENSUS
 
 
 class MessageRouter:
@@ -58,13 +58,13 @@ class MessageRouter:
     ) -> None:
         """A message takes the first route of its type whose `condition` holds.
 
-        `account` must be open at the receiving node; votes, replies and pushes need none. A route that
-        `accepts_banned` keys bypasses the throttling too, so its receivers must limit their own rate.
+        The sender needs the receiver's credit for `account`, by default CONSENSUS. A route that `accepts_banned`
+        keys revokes no credit, so its receivers must limit their own rate.
         """
         for member_type in get_args(message_type) or (message_type,):
             self._routes.setdefault(member_type, []).append(_Route(account, receivers, condition, accepts_banned))
 
-    def get_throttled_account(self, message: Message) -> TrafficAccount | None:
+    def get_account(self, message: Message) -> TrafficAccount:
         return self._get_route(message).get_account(message)
 
     def route_message(self, peer: Peer, payload: bytes) -> None:
@@ -79,8 +79,7 @@ class MessageRouter:
                 if isinstance(message, Poll):  # It may have been offline during its ban.
                     services.tickets.send_refusal(peer)
                 return
-            if account := route.get_account(message):
-                services.transport.record_request(key, account)
+            services.transport.record_request(key, route.get_account(message))
         for receive_message in route.receivers:
             receive_message(peer, message)
 

@@ -116,7 +116,7 @@ class StatusReporter:
             seconds_since_finalization=idle_seconds,
             sync_target_epoch=target_epoch,
             sync_eta_seconds=(target_epoch - state.epoch) * sync_seconds / synced_count if has_eta else None,
-            epoch_traffic_bytes=self._transport.budget.count_epoch_bytes(),
+            epoch_traffic_bytes=self._transport.budget.count_window_bytes(),
             traffic_cap_bytes=local.plan.traffic_cap_bytes,
             sent_bytes=self._transport.sent_bytes,
             received_bytes=self._transport.received_bytes,
