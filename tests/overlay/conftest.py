@@ -7,6 +7,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
+from loom_mesh.chain.records import Profile
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.overlay.effects import Outbox, SendMessage, StartTimer
 from loom_mesh.overlay.timing import Timing
@@ -49,3 +51,18 @@ class OverlayNetwork:
 @pytest.fixture
 def create_overlay_network():
     return OverlayNetwork
+
+
+@pytest.fixture
+def create_tree_state():
+    """The fields of a chain state that a vote tree reads. Every fifth node that is not public cannot punch holes."""
+
+    def create_state(registry, public_nodes, **fields):
+        public_nodes, registry = set(public_nodes), tuple(registry)
+        classes = [PUBLIC if node in public_nodes else PUNCHABLE if node % 5 else OUTBOUND_ONLY for node in range(8192)]
+        defaults = {"epoch": 0, "attendance_epoch": 0, "missed_heartbeats": {}, "tree_seeds": (b"first", b"second")}
+        accounts = [SimpleNamespace(profile=Profile(reachability)) for reachability in classes]
+        candidates = SimpleNamespace(nodes=registry)
+        return SimpleNamespace(registry=registry, accounts=accounts, candidates=candidates, **defaults | fields)
+
+    return create_state

@@ -5,38 +5,61 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
+from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Aggregate, Kind, Topic
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.chain.vote_tree import VoteTree
 from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.aggregation import MAX_DIGESTS_PER_SENDER, MAX_VERIFICATION_COUNT, Aggregation
+from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.effects import IgnoreSender
+from loom_mesh.overlay.route_selector import RouteSelector
 
 TOPIC = Topic(Kind.PREPARE, 1)
+HEARTBEAT_TOPIC = Topic(Kind.HEARTBEAT, 1)
 VALID_SIGNATURE = bytes(48)
 
 
 class VoteMesh:
-    """Nodes that only aggregate one topic."""
+    """Nodes that only aggregate one topic. Every fifth node that is no relay is behind a symmetric NAT."""
 
-    def __init__(self, create_network, node_count, public_fraction=0.28):
+    def __init__(self, create_network, create_tree_state, node_count, public_fraction=0.28, topic=TOPIC, misses=()):
         self.nodes, self.certificates, self.verification_count = range(node_count), [], 0
         self.network = create_network(node_count, self.deliver_contribution)
         self.relays = random.Random(1).sample(self.nodes, max(6, round(public_fraction * node_count)))
         self.quorum = compute_quorum(node_count)
+        self.state = create_tree_state(self.nodes, self.relays, missed_heartbeats=dict(misses))
+        self.vote_tree = VoteTree(self.state, self.state.registry, 2000)
+        self.tree = AggregationTree(self.vote_tree, self.relays, topic)
+        self.routes = [RouteSelector(self.state) for _ in self.nodes]
         self.aggregations = list(map(self._create_aggregation, self.nodes))
-        self.tree = self.aggregations[0].tree
-        self.roots = self.tree.list_aggregators(self.tree.root_level, 0)[: self.tree.max_copy_count]
+        self.roots = self.tree.list_candidates(self.vote_tree.root)[: self.tree.count_max_copies()]
+
+    def start_topic(self, topic):
+        for aggregation in self.aggregations:
+            aggregation.close()
+        self.tree, self.certificates = AggregationTree(self.vote_tree, self.relays, topic), []
+        self.aggregations = list(map(self._create_aggregation, self.nodes))
+        self.network.sent_messages.clear()
+
+    def list_edges(self):
+        return {(sender, node) for sender, node, item in self.network.sent_messages if isinstance(item, Contribution)}
+
+    def list_tree_edges(self):
+        return {(child, node) for node in self.nodes for child in self.vote_tree.list_children(node)}
 
     def _create_aggregation(self, node_id):
         local = self.network.create_local_state(
             node_id,
+            state=self.state,
             verifier=SimpleNamespace(verify_vote=self._verify_vote),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=max)),
             sign_vote=lambda *arguments: VALID_SIGNATURE,
         )
-        arguments = self.network.outboxes[node_id], local, TOPIC, self.nodes, self.relays, TrafficAccount.CONSENSUS
+        arguments = self.network.outboxes[node_id], local, self.tree, self.routes[node_id]
+        if self.tree.topic.kind == Kind.HEARTBEAT:
+            return Aggregation(*arguments, spread_seconds=2)
         return Aggregation(*arguments, spread_seconds=4, threshold=self.quorum, on_certificate=self.certificates.append)
 
     def _verify_vote(self, signers, topic, digest, signature):
@@ -47,6 +70,7 @@ class VoteMesh:
         if isinstance(contribution, Contribution):
             self.aggregations[receiver].handle_contribution(sender, contribution)
         else:
+            self.routes[receiver].silent_nodes.discard(sender)
             self.aggregations[receiver].handle_acknowledgement(sender, contribution)
 
     def cast_votes(self, nodes, duration_seconds, spread_seconds=0):
@@ -58,8 +82,8 @@ class VoteMesh:
 
 
 @pytest.fixture
-def create_mesh(create_overlay_network):
-    return functools.partial(VoteMesh, create_overlay_network)
+def create_mesh(create_overlay_network, create_tree_state):
+    return functools.partial(VoteMesh, create_overlay_network, create_tree_state)
 
 
 def test_last_vote_completes_the_certificate_after_hundreds_of_retries(create_mesh):
@@ -83,9 +107,8 @@ def test_bare_quorum_is_collected_although_its_first_votes_were_lost_and_the_roo
     mesh.network.offline_nodes -= set(voters)
     mesh.network.scheduler.advance_time(100)
     assert mesh.certificates
-    messages = mesh.network.sent_messages
-    edges = {(sender, receiver) for sender, receiver, item in messages if isinstance(item, Contribution)}
-    assert {receiver for _, receiver in edges} <= set(mesh.relays)
+    messages, edges = mesh.network.sent_messages, mesh.list_edges()
+    assert all(can_connect(*(mesh.state.accounts[node].profile.reachability for node in edge)) for edge in edges)
     assert all({(sender, receiver), (receiver, sender)} & edges for sender, receiver, _ in messages)
 
 
@@ -126,25 +149,26 @@ def test_invalid_signature_costs_one_verification_and_silences_its_sender(create
 
 def test_valid_contributions_of_one_sender_cost_few_verifications(create_mesh):
     mesh = create_mesh(128)
-    root, sender = mesh.roots[0], mesh.tree.list_aggregators(1, 0)[0]
+    cell = max(mesh.vote_tree.levels[1], key=lambda item: len(item.voters))
+    root, sender, voter = mesh.roots[0], cell.aggregators[0], cell.voters[0]
     for index in range(100):
         mesh.deliver_contribution(
-            0, sender, Contribution(TOPIC, bytes([index]), 0, 0, Aggregate(b"\1", VALID_SIGNATURE))
+            voter, sender, Contribution(TOPIC, bytes([index]), 0, voter, Aggregate(b"\1", VALID_SIGNATURE))
         )
     assert mesh.verification_count == MAX_DIGESTS_PER_SENDER
     for count in range(1, 33):
-        aggregate = Aggregate(encode_mask(2**count - 1), VALID_SIGNATURE)
-        mesh.deliver_contribution(sender, root, Contribution(TOPIC, bytes(32), 1, 0, aggregate))
+        aggregate = Aggregate(encode_mask(build_mask(node - voter for node in cell.voters[:count])), VALID_SIGNATURE)
+        mesh.deliver_contribution(sender, root, Contribution(TOPIC, bytes(32), 1, cell.index, aggregate))
     assert mesh.verification_count == MAX_DIGESTS_PER_SENDER + MAX_VERIFICATION_COUNT
 
 
 def test_one_early_voter_causes_no_repeated_reports_within_an_epoch(create_mesh):
     mesh = create_mesh(64)
-    voter = next(node for node in mesh.nodes if node not in mesh.relays)
+    voter = next(node for node in mesh.nodes if node not in mesh.relays and node not in mesh.vote_tree.roles)
     mesh.cast_votes([voter], mesh.aggregations[voter]._local.timing.epoch_seconds)
     reports = [item for *_, item in mesh.network.sent_messages if isinstance(item, Contribution) and item.level]
     holder_count = sum(bool(aggregation._report_counts) for aggregation in mesh.aggregations)
-    assert 0 < len(reports) <= holder_count * mesh.tree.max_copy_count
+    assert 0 < len(reports) <= holder_count * len(mesh.roots)
 
 
 def test_aggregator_receives_each_vote_of_a_failing_phase_once(create_mesh):
@@ -157,7 +181,69 @@ def test_aggregator_receives_each_vote_of_a_failing_phase_once(create_mesh):
 
 def test_aggregators_that_acknowledge_but_withhold_the_certificate_are_bypassed(create_mesh):
     mesh = create_mesh(32)
-    for node in mesh.tree.list_aggregators(1, 0)[:5]:
+    for node in mesh.tree.list_candidates(mesh.vote_tree.root)[:5]:
         mesh.aggregations[node]._threshold = len(mesh.nodes) + 1
     mesh.cast_votes(mesh.nodes, 40)
     assert mesh.certificates
+
+
+@pytest.mark.parametrize("topic", [TOPIC, Topic(Kind.PREPARE, 1, 1), Topic(Kind.TIMEOUT, 1, 2), HEARTBEAT_TOPIC])
+def test_healthy_phase_uses_only_the_edges_of_the_tree(create_mesh, topic):
+    mesh = create_mesh(400, topic=topic)
+    mesh.cast_votes(mesh.nodes, 9, spread_seconds=4)
+    assert mesh.aggregations[mesh.roots[0]].count_votes() >= (400 if topic == HEARTBEAT_TOPIC else mesh.quorum)
+    assert mesh.list_edges() <= mesh.list_tree_edges()
+
+
+def test_one_lost_vote_is_repeated_to_the_same_aggregators(create_mesh):
+    mesh = create_mesh(128)
+    voter = next(node for node in mesh.nodes if node not in mesh.vote_tree.roles)
+    mesh.network.silent_nodes = {voter}
+    mesh.cast_votes([voter], 1)
+    mesh.network.silent_nodes.clear()
+    mesh.network.scheduler.advance_time(8)
+    assert mesh.list_edges() >= {(voter, node) for node in mesh.vote_tree.cells[voter].list_set(0)}
+    assert mesh.list_edges() <= mesh.list_tree_edges()
+
+
+def test_standbys_replace_stopped_aggregators_and_serve_the_next_phase_at_once(create_mesh):
+    mesh = create_mesh(128)
+    mesh.network.offline_nodes = {node for cell in mesh.vote_tree.levels[1] for node in cell.list_set(0)}
+    mesh.cast_votes(mesh.nodes, 11)
+    assert mesh.certificates
+    mesh.network.scheduler.advance_time(2)
+    mesh.start_topic(Topic(Kind.PREPARE, 2))
+    mesh.cast_votes(mesh.nodes, 1)
+    assert mesh.certificates
+
+
+def test_children_of_the_root_escalate_before_the_voters(create_mesh):
+    mesh = create_mesh(400)
+    for node in mesh.vote_tree.root.list_set(0):
+        mesh.aggregations[node]._threshold = len(mesh.nodes) + 1
+    mesh.cast_votes(mesh.nodes, 9.5)
+    assert mesh.certificates
+    assert {sender for sender, _ in mesh.list_edges() - mesh.list_tree_edges()} <= {
+        *mesh.vote_tree.root.list_senders(0)
+    }
+
+
+@pytest.mark.parametrize(("miss_count", "hostile_count"), [(1, 0), (2, 3)])
+def test_heartbeats_bypass_the_aggregators_that_caused_their_misses(create_mesh, miss_count, hostile_count):
+    cell = create_mesh(128).vote_tree.cells[50]
+    hostile_nodes = set(cell.order_aggregators(1)[: cell.copy_count + hostile_count])
+    victims = set(cell.voters) - hostile_nodes
+    mesh = create_mesh(128, topic=HEARTBEAT_TOPIC, misses=dict.fromkeys(victims, miss_count))
+    mesh.network.silent_nodes = hostile_nodes
+    mesh.cast_votes(mesh.nodes, 10)
+    signers = decode_mask(mesh.aggregations[mesh.roots[0]].build_root_aggregate(bytes(32)).signers)
+    assert all(signers >> node & 1 for node in victims)
+
+
+def test_report_with_a_signer_of_another_cell_is_refused(create_mesh):
+    mesh = create_mesh(128)
+    cell = mesh.vote_tree.levels[1][0]
+    aggregate = Aggregate(encode_mask(2 ** len(cell.span) - 1), VALID_SIGNATURE)
+    assert len(cell.span) > len(cell.voters)
+    mesh.deliver_contribution(cell.aggregators[0], mesh.roots[0], Contribution(TOPIC, bytes(32), 1, 0, aggregate))
+    assert mesh.aggregations[mesh.roots[0]].count_votes() == 0

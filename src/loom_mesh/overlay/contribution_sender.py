@@ -1,15 +1,18 @@
 """Delivers one node's contribution for one range until enough aggregators have acknowledged it.
 
-An aggregator acknowledges what it holds once the certificate is overdue, so it receives each vote about once, however
-long a pause lasts. The remaining retries go to nodes that are down or cut off, and slowly to further aggregators.
+An aggregator acknowledges what it holds once the certificate is late, so it receives each vote about once, however long
+a pause lasts. A long-lived aggregator that stays silent is soon replaced by the next candidate (failover). Hostile ones
+acknowledge too, so later retries slowly add further candidates (escalation).
 """
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, MutableSet, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from loom_mesh.chain.records import Kind
 from loom_mesh.network.interface import Clock
 from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.timers import Timers
@@ -18,41 +21,70 @@ RETRY_COPY_COUNT = 2
 MIN_ACKNOWLEDGEMENT_COUNT = 2  # With this many, the missing votes are probably those of other nodes.
 MIN_AGGREGATOR_COUNT = 4
 ATTEMPTS_PER_UNNEEDED_AGGREGATOR = (2, 6)  # With those acknowledgements, and with `MIN_AGGREGATOR_COUNT` of them.
-USUAL_AGGREGATOR_COUNT = 8  # Hostile ones acknowledge too, so later retries slowly add more.
+USUAL_AGGREGATOR_COUNT = 8
 ATTEMPTS_PER_ADDED_AGGREGATOR = 4
 ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, since its sender may have restarted.
+
+
+class Route(NamedTuple):
+    candidates: Sequence[int]
+    copy_count: int  # The first ones get each contribution at once.
+    max_failover_count: int = 0  # Failover adds no later candidate. It is 0 in a flat tree, which only escalates.
+
+
+def extend_route(route: Route, silent_nodes: MutableSet[int]) -> Route:
+    """Add candidates until `MIN_ACKNOWLEDGEMENT_COUNT` receivers are not known to be silent."""
+    count, max_count = route.copy_count, min(route.max_failover_count, len(route.candidates))
+    while count < max_count and len(set(route.candidates[:count]) - silent_nodes) < MIN_ACKNOWLEDGEMENT_COUNT:
+        count += 1
+    return route._replace(copy_count=count)
 
 
 class ContributionSender:
     def __init__(
         self,
         clock: Clock,
-        aggregators: Sequence[int],
-        copy_count: int,
+        route: Route,
+        silent_nodes: MutableSet[int],
+        get_contribution: Callable[[], tuple[Contribution, int]],
         send: Callable[[Contribution, Sequence[int]], None],
         view: int,
-        needs_acknowledgement: bool,
+        is_persistent: bool,
     ) -> None:
-        """The first `copy_count` of `aggregators` get each contribution that is sent at once."""
-        self._timers, self._aggregators, self._copy_count, self._send = Timers(clock), aggregators, copy_count, send
+        """`get_contribution` returns the latest one with its signer count. `silent_nodes` outlasts the topic."""
+        self._timers, self._route, self._silent_nodes = Timers(clock), route, silent_nodes
+        self._get_contribution, self._send = get_contribution, send
         self._send_numbers: Counter[int] = Counter()  # By aggregator, that of the latest sending.
         self._unanswered_counts: Counter[int] = Counter()
         self._acknowledged_signer_counts: Counter[int] = Counter()
-        self._view, self._needs_acknowledgement = view, needs_acknowledgement
-        self._get_contribution: Callable[[], tuple[Contribution, int]] | None = None
+        self._view, self._is_persistent, self._has_retries = view, is_persistent, False
+        self._sent_signer_count = 0
 
     def close(self) -> None:
         self._timers.close()
 
-    def send_contribution(self, contribution: Contribution) -> None:
-        receivers = self._aggregators[: self._copy_count]
+    def send_contribution(self) -> None:
+        """A heartbeat asks the silent receivers to answer. A vote must not, since retries have less credit."""
+        contribution, self._sent_signer_count = self._get_contribution()
+        receivers = self._list_receivers()
         self._send_numbers |= Counter(receivers)
-        self._send(contribution, receivers)
+        asked_nodes = [
+            node for node in receivers if node in self._silent_nodes and contribution.topic.kind == Kind.HEARTBEAT
+        ]
+        self._send(contribution, [node for node in receivers if node not in asked_nodes])
+        if asked_nodes:
+            self._send(replace(contribution, needs_acknowledgement=True), asked_nodes)
 
-    def start_retries(self, get_contribution: Callable[[], tuple[Contribution, int]], delays: Iterator[float]) -> None:
-        """`get_contribution` returns the latest one with its signer count. Only the first call counts."""
-        if self._get_contribution is None:
-            self._get_contribution = get_contribution
+    def await_acknowledgements(self, delay: float, reply_seconds: float) -> None:
+        """Start the failover unless the receivers acknowledge within `delay` what they have been sent by now."""
+        if self._route.max_failover_count:
+            check = functools.partial(self._check_receivers, self._sent_signer_count, reply_seconds)
+            self._timers.schedule(("failover", self._sent_signer_count), delay + reply_seconds, check)
+
+    def start_retries(self, delays: Iterator[float]) -> None:
+        """Only the first call counts."""
+        if not self._has_retries:
+            self._has_retries = True
             self._schedule_retry(1, delays)
 
     def handle_acknowledgement(self, sender: int, signer_count: int) -> bool:
@@ -62,8 +94,34 @@ class ContributionSender:
             self._acknowledged_signer_counts[sender] = signer_count
         if unanswered_count > 1:
             self._unanswered_counts.clear()
-            self._send_retry(self._aggregators[:USUAL_AGGREGATOR_COUNT], USUAL_AGGREGATOR_COUNT)
+            nodes = self._route.candidates[:USUAL_AGGREGATOR_COUNT]
+            self._send_retry([node for node in nodes if node in self._send_numbers], USUAL_AGGREGATOR_COUNT)
         return unanswered_count > 1
+
+    def _list_receivers(self) -> Sequence[int]:
+        self._route = extend_route(self._route, self._silent_nodes)
+        return self._route.candidates[: self._route.copy_count]
+
+    def _check_receivers(self, signer_count: int, reply_seconds: float) -> None:
+        """A receiver is asked once before it counts as silent, so that one lost datagram opens no path."""
+        if self._timers.is_scheduled("replies"):
+            return
+        late_nodes = [
+            node
+            for node in self._list_receivers()
+            if self._acknowledged_signer_counts[node] < signer_count and node not in self._silent_nodes
+        ]
+        if late_nodes:
+            self._send_retry(late_nodes, len(late_nodes))
+            replace_nodes = functools.partial(self._replace_silent_nodes, late_nodes, reply_seconds)
+            self._timers.schedule("replies", reply_seconds, replace_nodes)
+
+    def _replace_silent_nodes(self, asked_nodes: Sequence[int], reply_seconds: float) -> None:
+        self._silent_nodes |= set(filter(self._unanswered_counts.__contains__, asked_nodes))
+        if standbys := [node for node in self._list_receivers() if node not in self._send_numbers]:
+            self._send_numbers |= Counter(standbys)
+            self._send(self._get_contribution()[0], standbys)
+            self._timers.schedule("standbys", reply_seconds, functools.partial(self._check_receivers, 1, reply_seconds))
 
     def _schedule_retry(self, attempt: int, delays: Iterator[float]) -> None:
         if (delay := next(delays, None)) is not None:
@@ -73,8 +131,8 @@ class ContributionSender:
         self._schedule_retry(attempt + 1, delays)
         if attempt % ACKNOWLEDGEMENT_ATTEMPT_COUNT == 0:
             self._acknowledged_signer_counts.clear()
-        aggregators = self._aggregators[: self._count_aggregators(attempt)]
-        self._send_retry(aggregators, RETRY_COPY_COUNT if self._send_numbers else self._copy_count)
+        aggregators = self._route.candidates[: self._count_aggregators(attempt)]
+        self._send_retry(aggregators, RETRY_COPY_COUNT if self._send_numbers else self._route.copy_count)
 
     def _count_aggregators(self, attempt: int) -> int:
         count = USUAL_AGGREGATOR_COUNT + attempt // ATTEMPTS_PER_ADDED_AGGREGATOR
@@ -83,13 +141,15 @@ class ContributionSender:
             return count
         # The aggregators of view 0 last for many epochs, so hostile ones must not be able to fail it.
         is_covered = self._view > 0 and acknowledgement_count >= MIN_AGGREGATOR_COUNT
-        return min(count, MIN_AGGREGATOR_COUNT + (attempt - 1) // ATTEMPTS_PER_UNNEEDED_AGGREGATOR[is_covered])
+        first_count = self._route.copy_count + 1 if self._route.max_failover_count else MIN_AGGREGATOR_COUNT
+        return min(count, first_count + (attempt - 1) // ATTEMPTS_PER_UNNEEDED_AGGREGATOR[is_covered])
 
     def _send_retry(self, aggregators: Sequence[int], max_count: int) -> None:
-        if self._get_contribution and not self._timers.is_closed:
+        if not self._timers.is_closed:
             contribution, signer_count = self._get_contribution()
+            needs_acknowledgement = self._is_persistent or self._route.max_failover_count > 0
             receivers = [node for node in aggregators if self._acknowledged_signer_counts[node] < signer_count]
             receivers = sorted(receivers, key=self._send_numbers.__getitem__)[:max_count]
             self._send_numbers |= Counter(dict.fromkeys(receivers, max(self._send_numbers.values(), default=0) + 1))
-            self._unanswered_counts.update(receivers if self._needs_acknowledgement else ())
-            self._send(replace(contribution, needs_acknowledgement=self._needs_acknowledgement), receivers)
+            self._unanswered_counts.update(receivers if needs_acknowledgement else ())
+            self._send(replace(contribution, needs_acknowledgement=needs_acknowledgement), receivers)

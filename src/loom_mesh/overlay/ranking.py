@@ -5,7 +5,7 @@ because public nodes also aggregate votes and supply all nodes that cannot.
 """
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.beacon import shuffle_nodes
@@ -22,13 +22,6 @@ MIN_RELAY_UPLINK_SHARE = 0.6
 
 def _is_slower(profile: Profile, bytes_per_second: float) -> bool:
     return 0 < profile.uplink_bytes_per_second < bytes_per_second
-
-
-def remove_slow_relays(local: LocalState, relays: Sequence[int]) -> Sequence[int]:
-    """Leave out the nodes that declare a slow uplink, unless they are half of `relays`."""
-    min_rate, accounts = MIN_RELAY_UPLINK_SHARE * local.plan.uplink_bytes_per_second, local.state.accounts
-    fast_relays = [node_id for node_id in relays if not _is_slower(accounts[node_id].profile, min_rate)]
-    return fast_relays if 2 * len(fast_relays) > len(relays) and len(fast_relays) > MIN_FAN_OUT else relays
 
 
 class Ranking:

@@ -7,7 +7,6 @@ from loom_mesh.chain.links import get_weight
 from loom_mesh.chain.records import Certificate, Kind, Topic, list_part_digests
 from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.messages import Acknowledgement
-from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.sync.catch_up.server import QUOTA_DOWNLOAD_COUNT
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries.catalog import BEHAVIORS
@@ -25,13 +24,13 @@ def test_aggregator_that_signs_but_never_aggregates_is_replaced(monkeypatch, req
     def is_still_selected(behavior):
         simulation = Simulation(create_small_config(node_count=10))
         assert simulation.run_to_epoch(2)
-        relays = simulation.hosts[0].process.core.consensus._aggregators.relays
-        node_id = AggregationTree(10, relays, Topic(Kind.COMMIT, 3)).list_aggregators(1, 0)[0]
+        tree = simulation.hosts[0].process.core.consensus._aggregators.create_tree(Topic(Kind.COMMIT, 3))
+        node_id = tree.list_candidates(tree.vote_tree.root)[0]
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig((behavior,)))
         core, results = simulation.hosts[node_id - 1].process.core, []
         for epoch in range(12, 20):  # A single certificate can omit any signer.
             assert simulation.run_to_epoch(epoch)
-            results.append(node_id in core.consensus._aggregators)
+            results.append(core.consensus._aggregators.routes.is_recent_signer(node_id))
         return any(results)
 
     monkeypatch.setitem(BEHAVIORS, "scripted", SignWithoutAggregating)

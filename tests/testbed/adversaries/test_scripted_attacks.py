@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.admission import create_invitation, create_ticket
 from loom_mesh.chain.records import Identity, Join, Kind, Presence, Profile, Topic
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT
+from loom_mesh.chain.vote_tree import MAX_FLAT_SIZE
 from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
 from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.registration import Applicant, create_registration
@@ -18,7 +19,6 @@ from loom_mesh.membership.relay import RegistrationFilter
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import InvitationQuery, Poll, PollReply, Submission, TicketProof
 from loom_mesh.node.assembler import BlockAssembler
-from loom_mesh.overlay.aggregation_tree import MAX_FLAT_SIZE, AggregationTree
 from loom_mesh.sync.catch_up import admission
 from loom_mesh.sync.catch_up.admission import MAX_KEYS_PER_CREDENTIAL
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -43,9 +43,9 @@ def start_attack(monkeypatch):
 
 class VoteForUnusedTopic(Behavior):
     def handle_tick(self):
-        state, topic = self.context.state, Topic(Kind.TIMEOUT, 1, 3)
-        tree = AggregationTree(len(state.registry), self.core.consensus._aggregators.relays, topic)
-        self.context.send_message(tree.list_aggregators(1, 0), self.create_vote(topic, b"", self.context.node_id))
+        topic, node_id = Topic(Kind.TIMEOUT, 1, 3), self.context.node_id
+        receivers = self.core.consensus._aggregators.vote_tree.cells[node_id].aggregators
+        self.context.send_message(receivers, self.create_vote(topic, b"", node_id))
 
 
 def test_votes_of_keys_that_cancel_get_no_honest_aggregator_ignored(monkeypatch, start_attack):
@@ -149,7 +149,7 @@ def test_heartbeats_of_consecutive_epochs_have_independent_aggregators():
     for epoch in range(1, 9):
         assert simulation.run_until(lambda epoch=epoch: epoch in consensus._heartbeats)
         tree = consensus._heartbeats[epoch].tree
-        aggregator_sets.add(frozenset(tree.list_aggregators(tree.root_level, 0)[: tree.max_copy_count]))
+        aggregator_sets.add(frozenset(tree.list_candidates(tree.vote_tree.root)[: tree.count_max_copies()]))
     assert len(aggregator_sets) >= 6
 
 

@@ -1,0 +1,200 @@
+"""The long-lived tree along which votes and heartbeats are aggregated. Every node derives it from the chain.
+
+As in Handel, aggregates of different ranges are disjoint, so they can be added whoever built them. A range is an
+aligned block of node ids, so a change of the registry affects only the ranges that contain it. Its aggregators are its
+own members with the lowest keys that have no other role. They form two sets, which alternate by topic. That halves the
+load of failed views on each, and makes each set the standby of the other.
+"""
+
+import bisect
+import functools
+import heapq
+from collections import Counter
+from collections.abc import Iterator, Sequence, Set
+from dataclasses import dataclass, field
+
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.bitmaps import build_mask
+from loom_mesh.chain.reachability import PUNCHABLE, can_connect, is_public
+from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.tree_keys import draw_tree_keys
+
+MAX_FLAT_SIZE = 40  # Up to this size, the root is the only range, and public nodes aggregate it in rotation.
+MAX_CELL_SIZE = 36  # Voters in a range of level 1.
+FAN_IN = 6  # The ratio of the largest ranges of consecutive levels.
+CELL_COPY_COUNT = 2  # The size of a set.
+COPY_COUNT = 3  # Above the cells, and in cells of public aggregators, of which a third can be hostile.
+SET_COUNT = 2
+MIN_FAST_UPLINK_SHARE = 0.6  # Of the planned rate.
+MIN_FAST_NODE_COUNT = 5
+UNEXPECTED_MISS_COUNT = 2  # One hostile leader can count a miss for a third of the registry.
+DEGRADED_EXPECTED_SHARE = 0.85
+CONTRIBUTION_BYTES = 150  # At IP level, without the bitmap.
+USUAL_REPORT_COUNT = 2  # Per range and vote phase.
+
+
+@dataclass(eq=False)
+class VoteRange:
+    """Level 0 has one range per voter, which the tree does not store."""
+
+    level: int
+    index: int  # Within its level.
+    span: range  # Of committee indices. Bit 0 of its masks stands for the first.
+    voters: Sequence[int]  # Node ids. Voters that cannot punch holes have cells of their own within a span.
+    voter_mask: int
+    expected_count: int  # The voters that are not known to be absent.
+    parent: "VoteRange | None"
+    needs_public: bool = False
+    children: list["VoteRange"] = field(default_factory=list)
+    aggregators: list[int] = field(default_factory=list)
+
+    @property
+    def copy_count(self) -> int:
+        return CELL_COPY_COUNT if self.level == 1 and not self.needs_public else COPY_COUNT
+
+    def order_aggregators(self, set_index: int) -> list[int]:
+        """Return one set, followed by its standbys. The sets overlap if too few nodes can aggregate."""
+        first = set_index * self.copy_count % max(1, len(self.aggregators))
+        return self.aggregators[first:] + self.aggregators[:first]
+
+    def list_set(self, set_index: int) -> list[int]:
+        return self.order_aggregators(set_index)[: self.copy_count]
+
+    def list_senders(self, set_index: int) -> Sequence[int]:
+        return [node for child in self.children for node in child.list_set(set_index)] or self.voters
+
+
+def get_set_index(topic: Topic) -> int:
+    """The two phases of a view use different sets, and so do consecutive views and consecutive heartbeats."""
+    return (topic.epoch if topic.kind == Kind.HEARTBEAT else topic.index + (topic.kind != Kind.PREPARE)) % SET_COUNT
+
+
+def select_fast_nodes(state: ChainState, nodes: Sequence[int], planned_bytes_per_second: float) -> Sequence[int]:
+    """Leave out the nodes that declare a slow uplink, unless they are half of `nodes`."""
+    min_rate, accounts = MIN_FAST_UPLINK_SHARE * planned_bytes_per_second, state.accounts
+    fast_nodes = [node for node in nodes if not 0 < accounts[node].profile.uplink_bytes_per_second < min_rate]
+    return fast_nodes if 2 * len(fast_nodes) > len(nodes) and len(fast_nodes) >= MIN_FAST_NODE_COUNT else nodes
+
+
+def _split_nodes(nodes: Sequence[int], max_count: int) -> Iterator[Sequence[int]]:
+    """Cut the ascending `nodes` into the largest aligned blocks of ids that hold at most `max_count` of them."""
+    if len(nodes) > max_count:
+        shift = (nodes[0] ^ nodes[-1]).bit_length() - 1
+        middle = bisect.bisect_left(nodes, nodes[-1] >> shift << shift)
+        yield from _split_nodes(nodes[:middle], max_count)
+        yield from _split_nodes(nodes[middle:], max_count)
+    elif nodes:
+        yield nodes
+
+
+def _get_max_size(level: int) -> int:
+    return int(MAX_CELL_SIZE * FAN_IN ** (level - 1))
+
+
+class VoteTree:
+    def __init__(self, state: ChainState, committee: Sequence[int], planned_bytes_per_second: float) -> None:
+        """`committee` is the registry of `state` or of a recent block. Only registered nodes aggregate."""
+        self.committee, self.is_flat = committee, len(committee) <= MAX_FLAT_SIZE
+        self.indices = {node: index for index, node in enumerate(committee)}
+        self._state, self._registry = state, set(state.registry)
+        self._punchable_nodes = {
+            node for node in committee if can_connect(PUNCHABLE, state.accounts[node].profile.reachability)
+        }
+        root_level = 1
+        while not self.is_flat and _get_max_size(root_level) < len(committee):
+            root_level += 1
+        self.levels: list[list[VoteRange]] = [[] for _ in range(root_level + 1)]
+        self.cells: dict[int, VoteRange] = {}  # By voter.
+        self.roles: dict[int, list[tuple[VoteRange, int]]] = {}  # By aggregator, each with the index of its set.
+        self.root = self._add_range(root_level, committee, None)
+        self.is_degraded = self.root.expected_count < DEGRADED_EXPECTED_SHARE * len(committee)
+        if not self.is_flat:
+            fast_nodes = select_fast_nodes(state, committee, planned_bytes_per_second)
+            self._assign_roles(set(fast_nodes).intersection(state.candidates.nodes))
+
+    def list_parents(self, node_id: int) -> list[tuple[VoteRange, int]]:
+        """Return the ranges and sets to which the voter `node_id` contributes in a healthy epoch."""
+        parents = [(item.parent, set_index) for item, set_index in self.roles.get(node_id, ()) if item.parent]
+        return parents + [(self.cells[node_id], set_index) for set_index in range(SET_COUNT)]
+
+    def list_children(self, node_id: int) -> list[int]:
+        """Return the nodes from which `node_id` receives contributions in a healthy epoch."""
+        return [node for item, set_index in self.roles.get(node_id, ()) for node in item.list_senders(set_index)]
+
+    def count_topic_bytes(self, node_id: int | None, topic: Topic) -> tuple[int, int]:
+        """Return what `node_id` sends and receives on its long-lived edges for `topic`, without acknowledgements."""
+        if node_id not in self.cells:
+            return 0, 0
+        outbound_bytes, inbound_bytes = self.cells[node_id].copy_count * CONTRIBUTION_BYTES, 0
+        for item, set_index in self.roles.get(node_id, ()):
+            if set_index == get_set_index(topic):
+                inbound_bytes += sum(child.copy_count * _count_report_bytes(child) for child in item.children)
+                inbound_bytes += (item.level == 1) * len(item.voters) * CONTRIBUTION_BYTES
+                outbound_bytes += item.parent.copy_count * _count_report_bytes(item) if item.parent else 0
+        return outbound_bytes, inbound_bytes
+
+    def _add_range(self, level: int, voters: Sequence[int], parent: VoteRange | None) -> VoteRange:
+        span, miss_counts = range(self.indices[voters[0]], self.indices[voters[-1]] + 1), self._state.missed_heartbeats
+        mask = build_mask(self.indices[node] - span.start for node in voters)
+        expected_count = sum(miss_counts.get(node, 0) < UNEXPECTED_MISS_COUNT for node in voters)
+        vote_range = VoteRange(level, len(self.levels[level]), span, voters, mask, expected_count, parent)
+        self.levels[level].append(vote_range)
+        if level == 1:
+            vote_range.needs_public = not self._punchable_nodes.issuperset(voters)
+            self.cells.update(dict.fromkeys(voters, vote_range))
+            return vote_range
+        classes = [voters]
+        if level == 2:
+            classes = [[node for node in voters if (node in self._punchable_nodes) == flag] for flag in (False, True)]
+        for nodes in classes:
+            blocks = _split_nodes(nodes, _get_max_size(level - 1))
+            vote_range.children += [self._add_range(level - 1, block, vote_range) for block in blocks]
+        return vote_range
+
+    def _assign_roles(self, preferred_nodes: Set[int]) -> None:
+        """Each level has its own keys, so that a vacancy does not promote one node of every lower level."""
+        state, role_counts = self._state, Counter[int]()
+        punchable_nodes = self._punchable_nodes & self._registry
+        public_nodes = {node for node in punchable_nodes if is_public(state.accounts[node].profile.reachability)}
+        absent_nodes = {node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT}
+        for level in range(self.root.level, 0, -1):
+            keys = draw_tree_keys(state, "votes", level)
+
+            def rank_node(node: int, keys: list[int] = keys) -> tuple[bool, int, bool, int]:
+                return node in absent_nodes, role_counts[node], node not in preferred_nodes, keys[node]
+
+            for item in self.levels[level]:
+                count = SET_COUNT * item.copy_count
+                eligible_nodes, source = public_nodes if item.needs_public else punchable_nodes, item
+                while True:
+                    nodes = heapq.nsmallest(count, eligible_nodes.intersection(source.voters), key=rank_node)
+                    if not source.parent or (len(nodes) == count and not any(rank_node(nodes[-1])[:2])):
+                        break
+                    source = source.parent
+                item.aggregators = nodes
+                role_counts.update(nodes)
+                for set_index in range(SET_COUNT):
+                    for node in item.list_set(set_index):
+                        self.roles.setdefault(node, []).append((item, set_index))
+
+
+def _count_report_bytes(vote_range: VoteRange) -> int:
+    return USUAL_REPORT_COUNT * (CONTRIBUTION_BYTES + len(vote_range.span) // 8)
+
+
+@dataclass(frozen=True)
+class _CacheKey:
+    block_hash: bytes
+    committee: Sequence[int]
+    planned_bytes_per_second: float
+    state: ChainState = field(compare=False)
+
+
+def create_vote_tree(state: ChainState, committee: tuple[int, ...], planned_bytes_per_second: float) -> VoteTree:
+    return _create_cached_tree(_CacheKey(state.block_hash, committee, planned_bytes_per_second, state))
+
+
+@functools.lru_cache(maxsize=8)
+def _create_cached_tree(key: _CacheKey) -> VoteTree:
+    return VoteTree(key.state, key.committee, key.planned_bytes_per_second)

@@ -1,0 +1,68 @@
+import itertools
+import random
+from collections import Counter
+
+import pytest
+
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.reachability import can_connect
+from loom_mesh.chain.records import Kind, Profile, Topic
+from loom_mesh.chain.tree_keys import REDRAW_EPOCH_COUNT
+from loom_mesh.chain.vote_tree import MAX_CELL_SIZE, VoteTree
+from loom_mesh.overlay.aggregation_tree import AggregationTree
+
+PLANNED_RATE = 2000
+PUBLIC_NODES = random.Random(0).sample(range(8192), 2300)
+
+
+def build_tree(state):
+    return VoteTree(state, state.registry, PLANNED_RATE)
+
+
+def list_edges(tree):
+    return {(child, node) for node in tree.roles for child in tree.list_children(node)}
+
+
+@pytest.mark.parametrize(("node_count", "id_count"), [(41, 41), (64, 900), (512, 512), (4000, 4000), (4000, 6500)])
+def test_every_voter_has_one_cell_and_no_node_has_many_children(create_tree_state, node_count, id_count):
+    state = create_tree_state(sorted(random.Random(1).sample(range(id_count), node_count)), PUBLIC_NODES)
+    tree = build_tree(state)
+    assert sorted(node for cell in tree.levels[1] for node in cell.voters) == list(state.registry)
+    assert all(len(item.aggregators) >= 4 for level in tree.levels for item in level)
+    assert max(map(len, tree.roles.values())) == 1
+    assert max(len(tree.list_children(node)) for node in tree.roles) <= MAX_CELL_SIZE
+    assert all(can_connect(*(state.accounts[node].profile.reachability for node in edge)) for edge in list_edges(tree))
+
+
+def test_few_edges_change_in_any_epoch_and_most_within_a_redraw_period(create_tree_state):
+    def list_epoch_edges(epoch):
+        seeds = tuple(bytes([epoch // REDRAW_EPOCH_COUNT + offset]) for offset in range(2))
+        return list_edges(build_tree(create_tree_state(range(1024), PUBLIC_NODES, epoch=epoch, tree_seeds=seeds)))
+
+    edges = [list_epoch_edges(epoch) for epoch in range(REDRAW_EPOCH_COUNT - 20, REDRAW_EPOCH_COUNT + 20)]
+    assert max(len(new - old) for old, new in itertools.pairwise(edges)) < 0.1 * len(edges[0])
+    assert len(edges[0] & list_epoch_edges(2 * REDRAW_EPOCH_COUNT)) < 0.25 * len(edges[0])
+
+
+def test_churn_of_one_percent_changes_few_edges(create_tree_state):
+    registry = sorted(random.Random(2).sample(range(4020), 3980))
+    old, new = (list_edges(build_tree(create_tree_state(nodes, PUBLIC_NODES))) for nodes in (range(4000), registry))
+    assert len(new - old) < 0.05 * len(old)
+
+
+def test_absent_and_slow_nodes_do_not_aggregate(create_tree_state):
+    absent_nodes, slow_nodes = range(0, 512, 7), range(1, 512, 7)
+    state = create_tree_state(
+        range(512), PUBLIC_NODES, missed_heartbeats=dict.fromkeys(absent_nodes, SUSPECT_MISS_COUNT)
+    )
+    for node in slow_nodes:
+        state.accounts[node].profile = Profile(state.accounts[node].profile.reachability, PLANNED_RATE // 4)
+    assert build_tree(state).roles.keys().isdisjoint([*absent_nodes, *slow_nodes])
+
+
+def test_no_relay_is_the_first_drawn_candidate_of_two_ranges(create_tree_state):
+    tree = build_tree(create_tree_state(range(4000), PUBLIC_NODES))
+    routes = AggregationTree(tree, [node for node in PUBLIC_NODES if node < 4000], Topic(Kind.COMMIT, 1))
+    ranges = [item for level in tree.levels for item in level]
+    counts = Counter(routes.list_candidates(item)[len(item.aggregators)] for item in ranges)
+    assert max(counts.values()) == 1
