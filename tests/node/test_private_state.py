@@ -143,3 +143,21 @@ def test_reported_task_duration_follows_the_first_fast_task(finished_core):
     assert member.trainer.recent_task_seconds == 50
     member.task_seconds = 1
     assert member.follow_epochs([5, 6]).trainer.recent_task_seconds == 1
+
+
+def run_load_spike(finished_core, first_task_seconds, last_epoch):
+    """The member runs nothing from epoch 5 to `last_epoch`, and has no spare time afterwards."""
+    member = Member(finished_core, first_task_seconds).follow_epochs(range(5))
+    member.task_seconds = 1.1 * EPOCH_SECONDS
+    return member.follow_epochs([last_epoch])
+
+
+def test_member_without_spare_time_continues_after_a_load_spike(finished_core):
+    assert list(run_load_spike(finished_core, EPOCH_SECONDS, 25).results) == list(range(1, 28))
+
+
+@pytest.mark.parametrize(("first_task_seconds", "last_epoch"), [(1.1 * EPOCH_SECONDS, 25), (EPOCH_SECONDS, 40)])
+def test_member_that_never_kept_up_or_is_far_behind_waits_for_an_offset_reset(
+    finished_core, first_task_seconds, last_epoch
+):
+    assert list(run_load_spike(finished_core, first_task_seconds, last_epoch).results) == list(range(1, 7))

@@ -18,6 +18,7 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, verify_update_signature
 
 RECEIPTS_PER_BLOCK = 2
+RECEIPTS_PER_IDLE_BLOCK = 4
 CLAIMS_PER_EPOCH = 16  # A larger group spreads its claims over several epochs.
 RECEIPT_DELAY_EPOCHS = 3  # From the last claim to the block with the receipt.
 MAX_ATTEMPT_COUNT = 5  # Each attempt has other collectors.
@@ -86,13 +87,24 @@ def advance_periods(
         kept[group, first_epoch] = CreditPeriod(
             group, first_epoch, epoch, claim_epoch, members, attester_count, era.threshold, masks
         )
+    if not assignment.has_task or assignment.training_epoch == assignment.controls.final_epoch:
+        # No task extends the open periods, and blocks without a delta have room for more receipts.
+        open_periods = (period for period in kept.values() if period.claim_epoch >= epoch)
+        for index, period in enumerate(sorted(open_periods, key=lambda period: period.claim_epoch)):
+            claim_epoch = min(period.claim_epoch, epoch + index // RECEIPTS_PER_IDLE_BLOCK)
+            kept[period.group, period.first_epoch] = replace(period, claim_epoch=claim_epoch)
     return tuple(kept.values())
 
 
 def is_settled(period: CreditPeriod, epoch: int) -> bool:
-    """Return whether every member has all credit, or some has and the others have had time for receipts and proofs."""
-    is_overdue = locate_attempt(period, epoch)[0] >= PROOF_ATTEMPT + 2
-    return set(period.credited) == {period.epoch_mask} or (bool(period.key) and is_overdue)
+    """Return whether the run can end. Members that the receipts lack prove their tasks after its last block.
+
+    They get further attempts only if the receipts list fewer members than have attested the tasks.
+    """
+    credited_count = period.credited.count(period.epoch_mask)
+    attempt_count = 1 if credited_count >= period.threshold else PROOF_ATTEMPT + 2
+    is_overdue = locate_attempt(period, epoch)[0] >= attempt_count
+    return credited_count == len(period.members) or (bool(period.key) and is_overdue)
 
 
 def hash_period_results(change_hashes: Mapping[int, bytes], epochs: Iterable[int]) -> bytes:

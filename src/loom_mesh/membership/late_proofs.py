@@ -62,8 +62,12 @@ class LateProofExchange:
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
         if self._state.open_tasks:
             self._outbox.emit(LateCreditChanged(self._state))
-            self.add_proofs([*stored_proofs, *iterate_late_proofs(self._state, self._local.key.public_key, results)])
+            self.add_proofs(stored_proofs)
+            self.prove_results(results)
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
+
+    def prove_results(self, results: ResultsByRun) -> None:
+        self.add_proofs(list(iterate_late_proofs(self._state, self._local.key.public_key, results)))
 
     def start_handover(self, on_done: Callable[[], None]) -> None:
         """Call `on_done` once remaining peers have stored every proof of this node, or no further peer answers."""

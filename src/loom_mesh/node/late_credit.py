@@ -38,6 +38,11 @@ class LateCredit:
         self._exchange = LateProofExchange(services.outbox, services.local, services.transport.list_contacts)
         self._exchange.start(services.archive.read_late_proofs() + self._forwarded.proofs, self._get_results())
 
+    def handle_result(self) -> None:
+        """A slow node's last task can outlast the run."""
+        if self._exchange:
+            self._exchange.prove_results(self._get_results())
+
     def handle_refusal(self, peer: Peer) -> None:
         self._removed_key_prover.handle_refusal(self._services.local, peer, self._get_results())
 

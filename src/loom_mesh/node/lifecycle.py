@@ -140,7 +140,8 @@ class Lifecycle:
         services, state = self._services, self._services.tip.state
         self.finalizer.close_epoch()
         if state.is_finished:
-            self.cancel_jobs()
+            services.trainer.stop(keeps_finalized_task=True)
+            services.auditor.stop()
             self._late_credit.handle_finished_run()
             return
         if services.ledger.state.epoch != state.epoch:

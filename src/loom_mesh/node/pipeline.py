@@ -44,6 +44,7 @@ class Pipeline:
 
     def _submit_result(self, task: TaskFinished) -> None:
         self._membership.record_result(task.epoch, task.group, task.update.change_hash)
+        self._late_credit.handle_result()
         self._membership.record_task_duration(task.epoch, task.group, task.seconds)
         self._services.reporter.record_task(task.epoch, task.update if task.is_signable else None)
         if task.is_signable:

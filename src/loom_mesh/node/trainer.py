@@ -23,7 +23,7 @@ from loom_mesh.errors import ChainError
 from loom_mesh.exchange.service import MAX_TASK_GROWTH
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, Residual, TaskCancelledError, Update
-from loom_mesh.learning.window import RESIDUAL_WINDOW_EPOCHS, find_change_start, find_sketch_start
+from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_change_start, find_sketch_start
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.node.result_record import ResultRecord
 from loom_mesh.overlay.effects import Effect, JobQueue, Outbox
@@ -33,6 +33,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.recency.recency import MAX_BASE_LAG_EPOCHS
 
 MAX_UNCONDITIONAL_BACKLOG = 4  # So few replays run even without spare time, since one slow epoch makes up for them.
+MAX_CREDITED_BACKLOG = 24  # Of a node that kept up before a load spike. Its late results still earn credit.
 DURATION_SAMPLE_COUNT = 5
 TICKS_PER_EPOCH = 3
 MIN_SUSPENSION_SECONDS = 60  # A busy event loop can delay a timer by less, while the task keeps running.
@@ -97,6 +98,7 @@ class Trainer:
         self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._task_size = 0  # Of the latest task.
         self._running_epoch = local.state.epoch  # The latest finalized epoch at which a task was running.
+        self._keeping_up_epoch = -math.inf  # The latest finalized epoch at which this node kept up with the mesh.
         self.recent_task_seconds = 0.0  # For the status: at most the latest duration, and 0 once that is stale.
         self._is_prefetching = self._is_retry_pending = self._is_stopped = False
         self.data_error: str | None = None  # Why the latest task could not read its batch.
@@ -115,9 +117,10 @@ class Trainer:
             current.is_late or current.step.epoch <= self._local.state.epoch
         )
 
-    def stop(self) -> None:
+    def stop(self, keeps_finalized_task: bool = False) -> None:
+        """With `keeps_finalized_task`, a running task of a finalized epoch continues, since it earns credit."""
         self._is_stopped = True
-        if self._current:
+        if self._current and not (keeps_finalized_task and self._current.step.epoch <= self._finalized_epoch):
             self._current.cancellation.set()
 
     def is_training(self, epoch: int) -> bool:
@@ -232,6 +235,8 @@ class Trainer:
             computation.update, self.data_error = result, None
             self._durations.append(self._measure_running_seconds(computation))
             self.recent_task_seconds = min(self.task_seconds, self._durations[-1])
+            if not computation.is_late and self.task_seconds <= self._local.timing.epoch_seconds:
+                self._keeping_up_epoch = self._finalized_epoch
             self._outbox.emit(TaskMeasured(self.task_seconds))
         else:
             self._current = None
@@ -322,15 +327,21 @@ class Trainer:
             if finished and self._residual and finished.group == group and finished.epoch >= sketch_start:
                 options.insert(0, (finished.first_epoch, finished.epoch + 1))
             for first_epoch, epoch in options:
-                if self._can_catch_up(epoch, assignment):
+                if self._can_catch_up(epoch, assignment, is_continued=first_epoch < epoch):
                     return _Step(first_epoch, epoch, group, first_epoch <= find_sketch_start(epoch, group, reset_epoch))
         return None
 
-    def _can_catch_up(self, epoch: int, target: Assignment) -> bool:
-        """Return whether replays from `epoch` reach the mesh before waiting would restore the private state anyway."""
+    def _can_catch_up(self, epoch: int, target: Assignment, is_continued: bool) -> bool:
+        """Return whether replays from `epoch` reach the mesh before waiting would restore the private state anyway.
+
+        A node that has kept up lately continues in any case, since only a further task shows that its load has ended.
+        """
         backlog_count, local = target.epoch - epoch, self._local
         if backlog_count and (epoch < self._first_replayable_epoch or self._has_reset_after(epoch)):
             return False
+        has_kept_up = self._finalized_epoch - self._keeping_up_epoch <= OFFSET_WINDOW_EPOCHS
+        if is_continued and has_kept_up and backlog_count <= MAX_CREDITED_BACKLOG:
+            return True
         era_end_epoch = find_scheduled_start(local.config, target.epoch + 1)
         remaining_count = min(RESIDUAL_WINDOW_EPOCHS, era_end_epoch - target.epoch)
         spare_seconds = remaining_count * (local.timing.epoch_seconds - self.task_seconds)

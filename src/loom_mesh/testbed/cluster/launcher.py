@@ -112,10 +112,15 @@ class Launcher:
 
     def log_epoch(self, suffix: str = "") -> None:
         state, entry = self.observer.state, self.observer.read_entry(self.observer.state.epoch)
-        update_count = len(list_merged_groups(entry.manifest))
+        assignment, final_epoch = state.recent[-1].assignment, self._scenario.duration_epochs
+        if assignment.has_task:
+            position = f"epoch {assignment.training_epoch:3}/{final_epoch}"
+            content = f"updates {len(list_merged_groups(entry.manifest))}/{assignment.era.group_count}"
+        else:
+            position = f"block {state.epoch:3}"
+            content = "settles credit and audits" if assignment.training_epoch > final_epoch else "has no tasks"
         self.log_event(
-            f"epoch {state.epoch:3}/{self._scenario.duration_epochs}  {state.block_hash.hex()[:12]}  "
-            f"updates {update_count}/{len(state.recent[-1].commitments)}  view {entry.certificate.topic.index}  "
+            f"{position}  {state.block_hash.hex()[:12]}  {content}  view {entry.certificate.topic.index}  "
             f"registered {len(state.registry)}  banned {len(state.banned)}{suffix}"
         )
 
