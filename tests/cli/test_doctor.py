@@ -14,6 +14,7 @@ from loom_mesh.cli import doctor
 from loom_mesh.cli.main import create_parser
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import pin_data_config
+from loom_mesh.network.messages import TaskReport
 from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
 
 
@@ -66,3 +67,23 @@ def test_version_check_names_the_protocol_version_of_the_chain(run_loom, create_
     chain = create_stored_chain().append_epochs(2)
     (line,) = [line for line in run_loom("steer show", chain.directory.path).stdout.splitlines() if "Protocol" in line]
     assert f"protocol version {line.split()[-1]} of run" in run_check("version", chain).text
+
+
+@pytest.mark.parametrize(
+    ("options", "level", "advice"),
+    [("", "ok", "fast enough to earn credit"), ("--cpu-share 0.5", "warn", "so raise --cpu-share")],
+)
+def test_speed_is_compared_with_the_tasks_of_the_running_mesh(
+    run_loom, create_stored_chain, monkeypatch, options, level, advice
+):
+    monkeypatch.setattr(doctor, "query_tasks", lambda *_: TaskReport(sequence_count=80, epoch_milliseconds=10_000))
+    monkeypatch.setattr(doctor.Doctor, "_measure_task_seconds", lambda self, config, settings, count: count / 10)
+    arguments = [
+        "doctor",
+        "--device=numpy",
+        f"--data-directory={create_stored_chain().directory.path}",
+        *options.split(),
+    ]
+    checks = doctor.Doctor(create_parser("doctor").parse_args(arguments)).iterate_checks()
+    *_, finding = (check() for name, check in checks if name in ("self-test", "version", "memory", "speed"))
+    assert finding.level == level and finding.text.endswith(advice)

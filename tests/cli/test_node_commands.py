@@ -72,6 +72,7 @@ def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start
     join_options = f"--ticket cyd/member.ticket.json --peer {address}"
     result = run_loom(f"doctor --device numpy --data-directory cyd {join_options}")
     assert (result.exit_status, "1 of 1 answered" in result.stdout) == (0, True), result.stdout
+    assert re.search("speed .* of the run: ", result.stdout), result.stdout
     for options in (join_options, ""):
         volunteer = start_node("cyd", options)
         wait_for_log(volunteer, "cyd", "in group 0; 3 nodes; credited updates: [1-9]")

@@ -16,9 +16,11 @@ import msgspec
 from loom_mesh import PROTOCOL_VERSION, __version__
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.admission import compute_expiry_epoch
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import create_epoch_settings
+from loom_mesh.chain.pace import get_pace_seconds
 from loom_mesh.chain.records import Identity
+from loom_mesh.chain.task_sizes import EPOCH_ROOFLINE_RATIO
 from loom_mesh.cli import resources
 from loom_mesh.cli.data_copies import read_stored_state, verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
@@ -33,14 +35,15 @@ from loom_mesh.cli.node_files import (
     list_bootstrap_peers,
     read_run_files,
 )
-from loom_mesh.cli.options import add_training_options
-from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address, query_invitation
+from loom_mesh.cli.options import add_cpu_share_option, add_training_options
+from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address, query_invitation, query_tasks
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
 from loom_mesh.exact.machine_limits import measure_available_memory_bytes
 from loom_mesh.filesystem.directories import measure_free_disk_bytes
 from loom_mesh.filesystem.permissions import check_access
+from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.self_test import run_self_test
 from loom_mesh.network.interface import Contact, NetworkStatus
@@ -51,6 +54,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.known_mesh import read_known_mesh
+from loom_mesh.node.options import NodeOptions
 from loom_mesh.storage.disk import check_store_access
 
 SPEED_TEST_SECONDS = 3.0
@@ -66,6 +70,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_options(parser)
     add_invitation_options(parser)
     add_training_options(parser)
+    add_cpu_share_option(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -105,7 +110,7 @@ class Doctor:
         yield "data", functools.partial(self._check_data, files.genesis)
         yield "memory", functools.partial(self._check_memory, files.genesis)
         if self._device and self._has_memory:
-            yield "speed", functools.partial(self._check_speed, files.genesis)
+            yield "speed", functools.partial(self._check_speed, files)
         if self._key:
             yield "port", functools.partial(self._check_port, files, self._key)
         yield "peers", functools.partial(self._check_peers, files)
@@ -229,32 +234,49 @@ class Doctor:
             return Finding("skip", f"{text}; stop the running node to check without its share")
         return Finding("FAIL", f"{text}; close other programs, or use a machine or --device with more memory")
 
-    def _check_speed(self, genesis: Genesis) -> Finding:
-        config, epoch_seconds = genesis.config, genesis.plan.roofline_epoch_seconds
-        learner = create_learner(
-            genesis.config, self._list_data_locations(), self._arguments.device, self._arguments.threads
+    def _check_speed(self, files: RunFiles) -> Finding:
+        """Compare with the tasks that peers report, or else with those of the stored state or the genesis."""
+        genesis, config = files.genesis, files.genesis.config
+        cpu_share = NodeOptions(self._directory.path, cpu_share=self._arguments.cpu_share).cpu_share
+        state = read_stored_state(genesis, self._directory)
+        settings, task_seconds = state.assignments[-1].settings, state.assignments[-1].task_seconds
+        sequence_count, source = settings.sequence_count, "the planned tasks"
+        epoch_seconds = (
+            task_seconds or get_pace_seconds(state) or EPOCH_ROOFLINE_RATIO * genesis.plan.roofline_epoch_seconds
         )
-        base, settings = learner.create_initial_checkpoint(), create_epoch_settings(config, genesis.plan.exchange)
+        if report := query_tasks(genesis, self._list_polled_peers(files)):
+            sequence_count, epoch_seconds, source = report.sequence_count, report.epoch_milliseconds / 1000, "the run"
+        seconds = self._measure_task_seconds(config, settings, sequence_count) / cpu_share
+        token_count = sequence_count * config.model.sequence_length
+        text = (
+            f"{token_count / seconds:,.0f} tokens/s, against {token_count / epoch_seconds:,.0f} of {source}: "
+            f"a task takes {format_duration(seconds)} here, and an epoch {format_duration(epoch_seconds)}"
+        )
+        if seconds <= epoch_seconds:
+            return Finding("ok", f"{text}; fast enough to earn credit")
+        remedy = "raise --cpu-share" if cpu_share < 1 else "use a GPU or a faster CPU"
+        if task_seconds and not (report or state.epoch):
+            return Finding("warn", f"{text}; tasks will follow most members' speed, and slower ones earn little credit")
+        return Finding("warn", f"{text}; too slow to earn most of the credit, so {remedy}")
 
-        def measure_task(sequence_count: int) -> float:
-            task = Task(1, 0, b"speed test", msgspec.structs.replace(settings, sequence_count=sequence_count))
+    def _measure_task_seconds(self, config: RunConfig, settings: EpochSettings, sequence_count: int) -> float:
+        """Extrapolate from smaller tasks. Sketching costs the same for every size."""
+        learner = create_learner(config, self._list_data_locations(), self._arguments.device, self._arguments.threads)
+        base = learner.create_initial_checkpoint()
+
+        def measure_task(size: int) -> float:
+            task = Task(
+                1, 0, b"speed test", msgspec.structs.replace(settings, sequence_count=size, task_sizes=(), data=None)
+            )
             # The first run of a size may also compile kernels.
             return min(timeit.repeat(lambda: learner.compute_update(base, task, None), number=1, repeat=2))
 
-        sequence_count = 1
-        seconds = fixed_seconds = measure_task(sequence_count)  # Sketching costs the same for every size.
-        while sequence_count < settings.sequence_count and seconds < 2 * fixed_seconds + SPEED_TEST_SECONDS / 4:
-            sequence_count = min(4 * sequence_count, settings.sequence_count)
-            seconds = measure_task(sequence_count)
-        sequence_seconds = (seconds - fixed_seconds) / max(1, sequence_count - 1)
-        task_seconds = seconds + sequence_seconds * (settings.sequence_count - sequence_count)
-        text = (
-            f"{config.training.get_task_token_count(config.model) / task_seconds:,.0f} tokens/s: "
-            f"an update takes {format_duration(task_seconds)}, an epoch at least {format_duration(epoch_seconds)}"
-        )
-        if task_seconds <= epoch_seconds:
-            return Finding("ok", text)
-        return Finding("warn", f"{text}; a node slower than its group earns no credit, so use a GPU or a faster CPU")
+        size = 1
+        seconds = fixed_seconds = measure_task(size)
+        while size < sequence_count and seconds < 2 * fixed_seconds + SPEED_TEST_SECONDS / 4:
+            size = min(4 * size, sequence_count)
+            seconds = measure_task(size)
+        return seconds + (seconds - fixed_seconds) / max(1, size - 1) * (sequence_count - size)
 
     def _check_port(self, files: RunFiles, key: NodeKey) -> Finding:
         genesis, options = files.genesis, create_node_options(self._arguments, self._directory, key)
@@ -289,13 +311,7 @@ class Doctor:
     def _check_peers(self, files: RunFiles) -> Finding:
         """Every peer that is named with --peer must answer. Of the other ones, one is enough to join."""
         named_count = len(set(self._arguments.peer))
-        peers = self._list_peers(files)
-        if not named_count:
-            peers += map(Contact._make, files.genesis.founder_addresses.items())
-            own_key = self._key and self._key.transport_key
-            peers = [peer for peer in dict.fromkeys(peers) if peer.transport_key != own_key]
-        peers = peers[: named_count or MAX_POLLED_PEER_COUNT]
-        if not peers:
+        if not (peers := self._list_polled_peers(files)):
             return Finding("skip", "no other node has an address")
         epochs = poll_peers(files.genesis, peers)
         silent = [format_address(peer.address) for peer in peers if peer.transport_key not in epochs]
@@ -305,6 +321,15 @@ class Doctor:
             "FAIL" if named_count or files.ticket else "warn",  # Genesis members check before the run has started.
             f"no answer from {', '.join(silent)}; check that they are running this run and that UDP is not blocked",
         )
+
+    def _list_polled_peers(self, files: RunFiles) -> list[Contact]:
+        """Return the peers of --peer, or without that option all known ones."""
+        peers = self._list_peers(files)
+        if named_count := len(set(self._arguments.peer)):
+            return peers[:named_count]
+        peers += map(Contact._make, files.genesis.founder_addresses.items())
+        own_key = self._key and self._key.transport_key
+        return [peer for peer in dict.fromkeys(peers) if peer.transport_key != own_key][:MAX_POLLED_PEER_COUNT]
 
     def _list_peers(self, files: RunFiles) -> list[Contact]:
         """Return the peers of --peer, then those of the node's latest run, then the ticket's."""

@@ -28,7 +28,14 @@ from loom_mesh.cli.node_files import (
     store_run_files,
 )
 from loom_mesh.cli.observe import add_observer_options, observe_run
-from loom_mesh.cli.options import add_training_options, parse_byte_count, parse_index, parse_rate, parse_socket_address
+from loom_mesh.cli.options import (
+    add_cpu_share_option,
+    add_training_options,
+    parse_byte_count,
+    parse_index,
+    parse_rate,
+    parse_socket_address,
+)
 from loom_mesh.cli.status import list_alerts
 from loom_mesh.cli.takeover import find_later_executable, replace_process
 from loom_mesh.crypto.keys import NodeKey
@@ -68,9 +75,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--uplink", type=parse_rate, metavar="RATE", help="such as 20Mbit (default: up to twice the run's rate)"
     )
-    parser.add_argument(
-        "--cpu-share", type=float, default=1.0, metavar="SHARE", help="share of the time to train, up to 1"
-    )
+    add_cpu_share_option(parser)
     parser.add_argument("--hours", metavar="RANGES", help="take part only at these local times, such as 22:00-07:00")
     parser.add_argument(
         "--daily-traffic",

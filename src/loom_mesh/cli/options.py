@@ -80,6 +80,12 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--device", default="auto", help="auto, cpu, cuda or numpy; all give the same bits")
 
 
+def add_cpu_share_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--cpu-share", type=float, default=1.0, metavar="SHARE", help="share of the time to train, up to 1"
+    )
+
+
 def add_replay_options(parser: argparse.ArgumentParser) -> None:
     add_source_options(parser)
     add_training_options(parser)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import astuple
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.reachability import PeerTable
@@ -16,7 +17,16 @@ from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Contact, NetworkStatus, Peer, Priority
-from loom_mesh.network.messages import InvitationQuery, InvitationReport, Message, Poll, PollReply, decode_message
+from loom_mesh.network.messages import (
+    InvitationQuery,
+    InvitationReport,
+    Message,
+    Poll,
+    PollReply,
+    TaskQuery,
+    TaskReport,
+    decode_message,
+)
 from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.environment import create_transport_limits
 
@@ -57,6 +67,15 @@ def query_invitation(genesis: Genesis, peers: Sequence[Contact], query: Invitati
     """Return the most frequent report, or None without any."""
     reports = _collect_replies(genesis, peers, query, InvitationReport).values()
     return statistics.mode(reports) if reports else None
+
+
+def query_tasks(genesis: Genesis, peers: Sequence[Contact]) -> TaskReport | None:
+    """Return the report with the median training speed, or None if no peer is training."""
+    reports = (
+        item for item in _collect_replies(genesis, peers, TaskQuery(), TaskReport).values() if all(astuple(item))
+    )
+    ordered = sorted(reports, key=lambda report: report.sequence_count / report.epoch_milliseconds)
+    return ordered[len(ordered) // 2] if ordered else None
 
 
 def _collect_replies(

@@ -170,6 +170,15 @@ class InvitationReport(Record, frozen=True, tag=101):
     is_admitted: bool
 
 
+class TaskQuery(Record, frozen=True, tag=110):
+    """From `loom doctor`, under a one-time key."""
+
+
+class TaskReport(Record, frozen=True, tag=111):
+    sequence_count: Index  # Of the mean task.
+    epoch_milliseconds: Index
+
+
 class SlowdownRequest(Record, frozen=True, tag=93):
     """Asks for longer epochs, because the chain outruns a download that only the sender can serve."""
 
@@ -292,6 +301,8 @@ Message: TypeAlias = (
     | LossReport
     | InvitationQuery
     | InvitationReport
+    | TaskQuery
+    | TaskReport
     | UnloggedPollReply
     | ChainComparison
     | SignatureQuery

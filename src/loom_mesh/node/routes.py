@@ -37,6 +37,8 @@ from loom_mesh.network.messages import (
     SignatureReport,
     SlowdownRequest,
     Submission,
+    TaskQuery,
+    TaskReport,
     TicketProof,
     UnloggedPollReply,
     ViewStatus,
@@ -206,7 +208,8 @@ def _add_membership_routes(
     router.add_route(TicketProof, None, create_receiver(senders.match_any, services.tickets.handle_proof))
     router.add_route(AdmissionRefusal, None, create_receiver(senders.match_contact, handle_refusal), membership)
     router.add_route(InvitationQuery, None, create_receiver(senders.match_any, services.tickets.handle_query))
-    router.add_route(InvitationReport, None)  # Only `loom doctor` reads it.
+    router.add_route(TaskQuery, None, create_receiver(senders.match_any, services.tickets.handle_task_query))
+    router.add_route(InvitationReport | TaskReport, None)  # Only `loom doctor` reads them.
     router.add_route(
         LateProofReport,
         POLLING,

@@ -11,7 +11,15 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer, Transport
-from loom_mesh.network.messages import AdmissionRefusal, InvitationQuery, InvitationReport, TicketProof, decode_message
+from loom_mesh.network.messages import (
+    AdmissionRefusal,
+    InvitationQuery,
+    InvitationReport,
+    TaskQuery,
+    TaskReport,
+    TicketProof,
+    decode_message,
+)
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.peers import insert_bounded
@@ -136,6 +144,11 @@ class TicketExchange:
         )
         self._send_reply(peer, InvitationReport(is_used, has_account, is_admitted))
 
+    def handle_task_query(self, peer: Peer, _: TaskQuery) -> None:
+        assignment, timing = self.local.state.assignments[0], self.local.timing
+        if assignment.has_task and timing.is_measured:
+            self._send_reply(peer, TaskReport(assignment.settings.sequence_count, round(1000 * timing.epoch_seconds)))
+
     def send_refusal(self, peer: Peer) -> None:
         self._send_reply(peer, AdmissionRefusal())
 
@@ -145,7 +158,7 @@ class TicketExchange:
             self._refusal_period, self._refusal_count = period, 0
         return self._refusal_count < MAX_REFUSALS_PER_EPOCH
 
-    def _send_reply(self, peer: Peer, reply: AdmissionRefusal | InvitationReport) -> None:
+    def _send_reply(self, peer: Peer, reply: AdmissionRefusal | InvitationReport | TaskReport) -> None:
         if self._has_reply_quota():
             self._refusal_count += 1
             self._outbox.send_to_peer(peer, reply, TrafficAccount.SYNC)
