@@ -116,6 +116,7 @@ def _format_summary(report: dict[str, Any]) -> str:
     templates = [
         "Epochs    {finalized_epoch_count} on {node_count} nodes; median {median_epoch_seconds} s, "
         "slowest {max_epoch_seconds} s, roofline {roofline_epoch_seconds} s",
+        "Tokens    {merged_tokens_per_second} merged per second, roofline {roofline_tokens_per_second}",
         "Traffic   worst node and epoch {max_traffic_fraction:.2%} of the model size ({traffic_source} counters)",
         "Replay    {replayed_update_count} updates bit-exact, {invalid_merged_count} invalid",
         "Progress  {has_progress}; merged share of the updates {merged_update_share}",

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from loom_mesh.cli.main import main
 from loom_mesh.testbed.hosts import HostTable
 from loom_mesh.testbed.scenario import CpuConfig, Scenario
+from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
@@ -146,3 +147,11 @@ def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_repo
 
 def test_uneven_links_with_joiners_keep_progress_on_another_seed(uneven_link_report):
     assert uneven_link_report["has_progress"]
+
+
+def test_report_compares_the_merged_tokens_with_the_roofline_of_the_processors():
+    simulation = create_simulation()
+    assert simulation.run_to_epoch(10)
+    report = create_report(simulation)
+    assert report.roofline_tokens_per_second == pytest.approx(100 * report.group_count)
+    assert 0.9 < report.merged_tokens_per_second / report.roofline_tokens_per_second <= 1

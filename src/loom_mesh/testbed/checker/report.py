@@ -27,9 +27,14 @@ from loom_mesh.testbed.checker.history import (
 from loom_mesh.testbed.checker.progress import judge_progress
 from loom_mesh.testbed.checker.promises import count_servers, find_violations
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
-from loom_mesh.testbed.checker.roofline import SNAPSHOT_BYTES_PER_PARAMETER, compute_link_roofline
+from loom_mesh.testbed.checker.roofline import (
+    SNAPSHOT_BYTES_PER_PARAMETER,
+    compute_link_roofline,
+    compute_token_roofline,
+)
 from loom_mesh.testbed.checker.traffic import replay_history
 from loom_mesh.testbed.checker.windows import TrafficWindow
+from loom_mesh.testbed.hosts import HostProfile
 from loom_mesh.testbed.scenario import DiskState
 
 Report: TypeAlias = dict[str, Any]
@@ -94,6 +99,10 @@ def _compute_ratio(numerator: float, denominator: float) -> float | None:
     return round(numerator / denominator, 4) if denominator else None
 
 
+def _get_honest_profiles(history: History) -> dict[str, HostProfile]:
+    return {start.node: history.hosts.profiles[start.slot] for start in history.select_honest(NodeStarted)}
+
+
 def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     times = chain.finalization_times
     evaluations, losses = history.select_all(ChainEvaluated), history.collect_losses()
@@ -101,10 +110,15 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     update_counts = [len(list_merged_groups(entry.manifest)) for entry in chain.entries]
     assignments = (state.recent[-1].assignment for state in chain.states[1:])
     task_count = sum(assignment.era.group_count for assignment in assignments if assignment.has_task)
-    token_count = chain.states[-1].merged_token_count
+    token_count, scenario = chain.states[-1].merged_token_count, history.scenario
+    speed = (scenario.cpu.tokens_per_second or 0) * scenario.time_compression
     return {
         "merged_token_count": token_count,
         "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),
+        "roofline_tokens_per_second": round(
+            compute_token_roofline(chain.states[1:], _get_honest_profiles(history), speed), 1
+        )
+        or None,
         "merged_update_share": _compute_ratio(sum(update_counts), task_count),
         "replayed_update_count": sum(item.replayed_update_count for item in evaluations),
         "invalid_merged_count": sum(len(item.replay_failures) for item in evaluations) if evaluation else None,
@@ -184,9 +198,8 @@ def _summarize_credit(history: History, chain: RecordedChain) -> Report:
         if task.epoch <= state.epoch - count_credit_delay_epochs(state.assignments[0])
     ]
     in_time = {(task.node, task.epoch) for task in tasks if task.in_time}
-    profiles = {start.node: history.hosts.profiles[start.slot] for start in history.select_honest(NodeStarted)}
     return {
-        "credit_per_node_epoch": compute_credit_rates(chain.states[1:], profiles),
+        "credit_per_node_epoch": compute_credit_rates(chain.states[1:], _get_honest_profiles(history)),
         "credited_node_count": sum(credit > 0 for credit in state.credits),
         "in_time_task_count": len(in_time),
         "late_task_count": sum(not task.in_time for task in tasks),

@@ -13,7 +13,7 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.interface import count_checkpoint_bytes
 from loom_mesh.testbed.checker.credit import CreditRates, compute_credit_rates
 from loom_mesh.testbed.checker.progress import ProgressVerdict, count_merged_updates
-from loom_mesh.testbed.checker.roofline import compute_link_roofline
+from loom_mesh.testbed.checker.roofline import compute_link_roofline, compute_token_roofline
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.monitor import Monitor
 from loom_mesh.testbed.simulator.records import ItemizedWindow, Violation, WindowSum
@@ -41,6 +41,8 @@ class Report(Struct, frozen=True):
     mean_epoch_seconds: float
     roofline_epoch_seconds: float  # See `checker.roofline`.
     uplink_busy_seconds: float  # Mean bytes sent per node and epoch, over the planned uplink rate.
+    merged_tokens_per_second: float
+    roofline_tokens_per_second: float  # See `checker.roofline`.
     merged_fraction: float  # Share of the groups' sketch slices that reached a finalized delta.
     credited_fraction: float | None  # Share of the tasks finished in time that were credited.
     credit_rates: CreditRates
@@ -131,6 +133,9 @@ def create_report(mesh: Mesh) -> Report:
     )
     profiles = {host.name: host.profile for host in mesh.hosts if not host.adversary}
     busy_seconds = [host.process.clock.busy_seconds for host in mesh.hosts if host.process]
+    speed = mesh.config.run.training.get_task_token_count(mesh.config.run.model) / (
+        mesh.config.training_seconds or np.inf
+    )
     progress = monitor.judge_progress()
     catch_up_seconds, lagging_seconds = measure_catch_ups(mesh)
     return Report(
@@ -144,6 +149,8 @@ def create_report(mesh: Mesh) -> Report:
         mean_epoch_seconds=statistics.fmean(steady_durations),
         roofline_epoch_seconds=compute_link_roofline(plan, uplinks, snapshot_bytes),
         uplink_busy_seconds=records.sent_bytes_by_type.total() / node_epoch_count / plan.uplink_bytes_per_second,
+        merged_tokens_per_second=monitor.latest_state.merged_token_count / (sum(durations) or 1),
+        roofline_tokens_per_second=compute_token_roofline((item.state for item in chain), profiles, speed),
         merged_fraction=sum(merged for merged, _ in update_counts) / max(1, sum(total for _, total in update_counts)),
         credited_fraction=compute_credited_fraction(mesh),
         credit_rates=compute_credit_rates((item.state for item in chain), profiles),
@@ -205,6 +212,7 @@ def format_report(report: Report) -> str:
         f"  {median / report.roofline_epoch_seconds:.2f} x link roofline of {report.roofline_epoch_seconds:.2f} s",
         f"  {median / (report.uplink_busy_seconds or np.nan):.2f} x sent bytes / uplink of "
         f"{report.uplink_busy_seconds:.2f} s",
+        f"{report.merged_tokens_per_second:.0f} merged tokens/s, roofline {report.roofline_tokens_per_second:.0f}",
         f"merged {report.merged_fraction:.1%}, credited {'n/a' if credited is None else f'{credited:.1%}'}",
         f"credit per node and epoch: {report.credit_rates.mean}",
         f"  by CPU decile  {report.credit_rates.by_cpu_decile}",
