@@ -17,14 +17,14 @@ from loom_mesh.overlay.local_state import LocalState
 SAMPLE_COUNT = 6
 MIN_SAMPLE_COUNT = 3
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
-MAX_LATENESS = 1 / 3  # Of the planned task duration.
+MAX_TASK_DURATION, MAX_LATENESS = 1.02, 1 / 3  # In planned task durations.
 
 
 class _Sample(NamedTuple):
     """The last two fields are in planned task durations."""
 
     network_seconds: float  # Per epoch.
-    epoch_duration: float
+    task_duration: float  # Of the group, from its previous attestation or its base.
     lateness: float  # Of the group's attestation, against a task that starts when its base is final.
 
 
@@ -41,8 +41,8 @@ class TaskMeter:
 
     def record_finalization(self, state: ChainState, time: float, has_failed_view: bool) -> None:
         epoch, times = state.epoch, self._finalization_times
-        attestation_time = self._attestation_times.get(epoch, math.inf)
-        self._attestation_times = {key: item for key, item in self._attestation_times.items() if key > epoch}
+        previous_time, attestation_time = (self._attestation_times.get(key, math.inf) for key in (epoch - 1, epoch))
+        self._attestation_times = {key: item for key, item in self._attestation_times.items() if key >= epoch}
         if not state.recent:
             return
         assignment, commitments = state.recent[-1].assignment, state.recent[-1].commitments
@@ -56,16 +56,16 @@ class TaskMeter:
         self._samples.append(
             _Sample(
                 network_seconds=(time - start_time) / overlap_count,
-                epoch_duration=(time - base_time) / self._depth / task_seconds,
+                task_duration=(attestation_time - max(previous_time, base_time)) / task_seconds,
                 lateness=(attestation_time - base_time) / task_seconds - 1,
             )
         )
 
     def create_declarations(self, local: LocalState) -> tuple[TaskDeclaration, ...]:
-        """A group is late if it makes epochs longer than planned."""
+        """A group is late if its tasks take longer than planned, and the pipeline no longer hides that."""
         if len(self._samples) < MIN_SAMPLE_COUNT or not local.state.controls.task_seconds:
             return ()
-        network_seconds, epoch_duration, lateness = map(statistics.median, zip(*self._samples, strict=True))
+        network_seconds, task_duration, lateness = map(statistics.median, zip(*self._samples, strict=True))
         milliseconds = math.ceil(1000 * max(network_seconds, MIN_TASK_APPLY_RATIO * local.timing.apply_seconds))
-        is_late = epoch_duration > 1 and lateness > MAX_LATENESS
+        is_late = task_duration > MAX_TASK_DURATION and lateness > MAX_LATENESS
         return (TaskDeclaration(min(milliseconds, MAX_PACE_MILLISECONDS), is_late),)
