@@ -1,6 +1,19 @@
 """The opening of declared paths, and what it costs to keep them open."""
 
-from tests.network.test_connectivity import add_founders, add_home_node, finalize_epochs, start_hosts
+import pytest
+
+from loom_mesh.network import lookup_datagrams
+from loom_mesh.network.keepalives import LEASE_SECONDS
+from loom_mesh.network.paths import MAPPING_SECONDS
+from tests.network.test_connectivity import (
+    BYSTANDER_ADDRESS,
+    add_founders,
+    add_home_node,
+    finalize_epochs,
+    is_delivered,
+    list_directory_hosts,
+    start_hosts,
+)
 
 
 def start_home_nodes(network, count):
@@ -43,3 +56,108 @@ def test_only_current_paths_open_without_spare_bytes(network, monkeypatch):
     host.endpoint.set_neighbors([current.key], {upcoming.key: 10})
     network.advance_time(30)
     assert (count_open_paths(host, [current]), count_open_paths(host, [upcoming])) == (1, 0)
+
+
+def count_bytes(host):
+    return host.endpoint.sent_bytes + host.endpoint.received_bytes
+
+
+def start_public_edge(network, declaring_indices=(0, 1)):
+    """Return a home node, and a public one that is none of its directory nodes."""
+    add_founders(network, 8)
+    home = add_home_node(network)
+    hosts = home, list_directory_hosts(network, home)[-1]
+    start_hosts(network)
+    for index in declaring_indices:
+        hosts[index].endpoint.set_neighbors([hosts[1 - index].key])
+    network.advance_time(40)
+    return hosts
+
+
+@pytest.mark.parametrize("declaring_indices", [(0,), (1,), (0, 1)])
+def test_idle_edge_costs_a_public_node_few_bytes_and_stays_open(network, declaring_indices):
+    home, public = start_public_edge(network, declaring_indices)
+    network.packets.clear()
+    network.advance_time(220)
+    packets = [item for item in home.get_sent_packets() if item.destination == public.address]
+    packets += [item for item in public.get_sent_packets() if item.destination[0] == home.addressing.ipv4_host]
+    assert sum(len(packet.data) <= 1 for packet in packets) <= (
+        3 if 0 in declaring_indices else 6
+    )  # One every 22 s would be 10.
+    for _ in range(12):
+        assert is_delivered(public, home, timeout_seconds=0.06, byte_count=100)
+        network.advance_time(37)
+
+
+def test_lease_is_honored_after_the_declaration_ends(network):
+    home, public = start_public_edge(network, (0,))
+    home.endpoint.set_neighbors([])
+    network.advance_time(LEASE_SECONDS - 30)
+    assert is_delivered(public, home, timeout_seconds=0.06, byte_count=100)
+    network.advance_time(LEASE_SECONDS)
+    assert not public.endpoint.is_connected(home.key)
+
+
+def test_unanswered_message_ends_a_lease_within_one_mapping_timeout(network):
+    home, public = start_public_edge(network, (0,))
+    network.get_delays = lambda packet: []
+    assert not is_delivered(public, home, timeout_seconds=MAPPING_SECONDS + 1, byte_count=100)
+    assert not public.endpoint.is_connected(home.key)
+
+
+def test_edge_with_traffic_in_both_directions_needs_no_keepalive(network):
+    hosts = start_home_nodes(network, 2)
+    for host, other in (hosts, hosts[::-1]):
+        host.endpoint.set_neighbors([other.key])
+    assert is_delivered(*hosts, byte_count=100)
+    network.packets.clear()
+    for host, other in (hosts, hosts[::-1]) * 10:
+        assert is_delivered(host, other, byte_count=100)
+    public_hosts = {host.addressing.ipv4_host for host in hosts}
+    assert [item for item in network.packets if not item.data and item.destination[0] in public_hosts] == []
+
+
+def start_strangers(network):
+    """Return two home nodes. The first has no keys with the directory nodes of the second."""
+    add_founders(network, 40)
+    target = add_home_node(network)
+    start_hosts(network)
+    requester = add_home_node(network)
+    start_hosts(network, [requester])
+    for directory in list_directory_hosts(network, target)[:4]:
+        requester.endpoint._sessions.open_session(directory.key).keys = None
+    for host in network.hosts.values():
+        host.endpoint._connectivity._timer.cancel()
+    network.packets.clear()
+    return requester, target
+
+
+def test_punched_path_costs_few_bytes_and_no_handshake_with_the_directory_node(network):
+    requester, target = start_strangers(network)
+    previous_bytes = {host: count_bytes(host) for host in network.hosts.values()}
+    assert is_delivered(requester, target, timeout_seconds=0.6, byte_count=0)
+    added_bytes = {host: count_bytes(host) - byte_count for host, byte_count in previous_bytes.items()}
+    assert added_bytes.pop(requester) <= 430 and added_bytes.pop(target) <= 320 and sum(added_bytes.values()) <= 220
+
+
+def test_replayed_or_altered_lookup_gets_no_reply(network):
+    requester, target = start_strangers(network)
+    assert is_delivered(requester, target, byte_count=0)
+    lookup = network.packets[0]
+    assert lookup.data.startswith(lookup_datagrams.MARKER) and target.key[:4] not in lookup.data
+    directory = next(host for host in network.hosts.values() if host.address == lookup.destination)
+    network.packets.clear()
+    for offset in range(1, len(lookup.data)):
+        for data in (lookup.data, lookup.data[:offset], lookup.data[:offset] + b"\xff" + lookup.data[offset + 1 :]):
+            directory.endpoint.receive_datagram(data, BYSTANDER_ADDRESS)
+    network.advance_time(5)
+    assert network.packets == []
+
+
+def test_lookup_takes_a_handshake_after_three_were_ignored(network):
+    """Its timestamps are in the past after the clock was set back."""
+    requester, target = start_strangers(network)
+    for directory in list_directory_hosts(network, target):
+        directory.endpoint._sessions.open_session(requester.key).received_lookup_timestamp = 10**6
+    finalize_epochs(network)
+    assert any(is_delivered(requester, target, byte_count=100) for _ in range(3))

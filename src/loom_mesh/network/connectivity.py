@@ -7,6 +7,7 @@ from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import pack_address
 from loom_mesh.network.directory import Directory
 from loom_mesh.network.interface import Address, LevelName, NetworkStatus, Timer
+from loom_mesh.network.keepalives import Keepalives
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.neighbors import Neighbors
 from loom_mesh.network.path_messages import (
@@ -31,8 +32,9 @@ _DUPLICATE_KEY_WARNING_SECONDS = 120.0  # After the latest conflict.
 class Connectivity:
     def __init__(self, paths: PathManager, limits: TransportLimits) -> None:
         self.tester = ReachabilityTester(paths)
-        self._paths, self._directory = paths, Directory(paths)
-        self.neighbors = Neighbors(paths, limits)
+        self.keepalives = Keepalives(paths)
+        self._paths, self._directory = paths, Directory(paths, self.keepalives)
+        self.neighbors = Neighbors(paths, self.keepalives, limits)
         self._timer: Timer | None = None
 
     def run_maintenance(self) -> None:
@@ -42,6 +44,7 @@ class Connectivity:
         self._check_public_nodes()
         self._directory.publish_record()
         self.neighbors.maintain_paths()
+        self.keepalives.honor_leases()
         self._paths.continue_tests()
 
     def _check_public_nodes(self) -> None:

@@ -2,19 +2,22 @@
 
 import itertools
 import math
-from collections import deque
 from dataclasses import dataclass
+
+import msgspec
 
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
+from loom_mesh.network.keepalives import Keepalives
 from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, LookupReply, NodeAddresses, RecordStored
-from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, STALLED_KEEPALIVE_SECONDS, PathManager
+from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, MAX_WAIT_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 
 REPUBLISH_SECONDS = 900.0  # A directory node that restarts loses the records of nodes that are not public.
+STALLED_KEEPALIVE_SECONDS = 110.0  # RFC 4787 requires 120 s.
 _MAX_EARLY_LOOKUPS = 128
 _BACKOFF = Backoff(max_exponent=5)
 
@@ -27,11 +30,22 @@ class _Publication:
     keepalive_window_index: int = -1
 
 
+def _omit_local_address(addresses: NodeAddresses, receiver: NodeAddresses) -> NodeAddresses:
+    return addresses if addresses.has_same_router(receiver) else msgspec.structs.replace(addresses, local=b"")
+
+
+def _shorten_record(record: AddressRecord, lookup: Lookup) -> AddressRecord:
+    """The requester uses an unsigned record only for its opener."""
+    if record.signature:
+        return record
+    return AddressRecord(b"", 0, record.reachability, _omit_local_address(record.addresses, lookup.addresses))
+
+
 class Directory:
-    def __init__(self, paths: PathManager) -> None:
-        self._paths, self._book = paths, paths.book
+    def __init__(self, paths: PathManager, keepalives: Keepalives) -> None:
+        self._paths, self._book, self._keepalives = paths, paths.book, keepalives
         self._publications: dict[bytes, _Publication] = {}  # By the key of the directory node.
-        self._early_lookups: deque[tuple[Session, Address, Lookup]] = deque(maxlen=_MAX_EARLY_LOOKUPS)
+        self._early_lookups: dict[tuple[Session, Address, Lookup], float] = {}  # With their times of arrival.
 
     def publish_record(self) -> None:
         """Send this node's record where it is missing, and keep the NAT open for the directory nodes that hold it."""
@@ -47,9 +61,7 @@ class Directory:
         for index, key in enumerate(itertools.islice(keys, DIRECTORY_NODE_COUNT)):
             if session := paths.sessions.open_session(key):
                 publication = self._publications.setdefault(key, _Publication(record.number))
-                # The first node's keepalives preserve the port of a router with a short timeout.
-                interval_seconds = STALLED_KEEPALIVE_SECONDS if index and paths.is_stalled else KEEPALIVE_SECONDS
-                self._maintain_publication(session, publication, record, interval_seconds)
+                self._maintain_publication(session, publication, record, is_first=index == 0)
 
     def handle_record(self, session: Session, address: Address, record: AddressRecord) -> None:
         """The session authenticates the sender's own record. Those who fetch it verify the signature."""
@@ -63,8 +75,8 @@ class Directory:
                     session, address, RecordStored(stored.number, None if stored == record else stored)
                 )
             for early in [early for early in self._early_lookups if early[2].prefix == record.prefix]:
-                self._early_lookups.remove(early)
-                if self._paths.is_active(early[0]):
+                is_recent = self._paths.clock.time() < self._early_lookups.pop(early) + MAX_WAIT_SECONDS
+                if is_recent or self._paths.is_active(early[0]):
                     self.handle_lookup(*early)
 
     def handle_record_stored(self, session: Session, address: Address, stored: RecordStored) -> None:
@@ -87,7 +99,8 @@ class Directory:
                 and book.find_signer(stored.record) == book.key.transport_key
             ):
                 book.sign_own_record(stored.record.number + 1, book.own_record.reachability, book.own_record.addresses)
-            publication.next_time, publication.unanswered_count = self._paths.clock.time() + REPUBLISH_SECONDS, 0
+            seconds = REPUBLISH_SECONDS * (1 - (book.key.transport_key[-1] ^ session.transport_key[-1]) / 1024)
+            publication.next_time, publication.unanswered_count = self._paths.clock.time() + seconds, 0
         elif not publication.unanswered_count:
             publication.next_time -= REPUBLISH_SECONDS - KEEPALIVE_SECONDS
             publication.unanswered_count = 1
@@ -97,13 +110,14 @@ class Directory:
         for key in table.find_keys(lookup.prefix):
             record, target = self._book.records.get(key), paths.sessions.get_session(key)
             if record and lookup.number is not None and record.number > lookup.number:
-                paths.send_reply(session, address, LookupReply(lookup.prefix, record))
+                paths.send_reply(session, address, LookupReply(lookup.prefix, _shorten_record(record, lookup)))
             is_forwarded = False
             if lookup.addresses != NodeAddresses() and target and target.path.address:
                 is_forwarded = bool(record) or (lookup.number is None and paths.is_active(target))
                 if is_forwarded:
                     short_key = requester_key[:KEY_PREFIX_BYTES] if requester_key in table.entries else requester_key
-                    paths.forward_message(target, target.path.address, Connect(short_key, lookup.addresses))
+                    addresses = _omit_local_address(lookup.addresses, record.addresses) if record else lookup.addresses
+                    paths.forward_message(target, target.path.address, Connect(short_key, addresses))
             if record and target and record.number <= (lookup.number or 0):
                 self._request_outdated_record(target, record)
             if record or is_forwarded:
@@ -111,7 +125,9 @@ class Directory:
             if referral := self._find_referral(key, requester_key):
                 paths.send_reply(session, address, LookupReply(lookup.prefix, referral))
             elif (session, address, lookup) not in self._early_lookups:
-                self._early_lookups.append((session, address, lookup))
+                self._early_lookups[session, address, lookup] = paths.clock.time()
+                if len(self._early_lookups) > _MAX_EARLY_LOOKUPS:
+                    del self._early_lookups[next(iter(self._early_lookups))]
             elif target and target.path.address:  # The record is overdue: it was lost, or never sent here.
                 paths.send_reply(target, target.path.address, RecordStored(0))
 
@@ -144,8 +160,9 @@ class Directory:
         return next((record for record in map(self._book.records.get, keys) if record and record.signature), None)
 
     def _maintain_publication(
-        self, session: Session, publication: _Publication, record: AddressRecord, interval_seconds: float
+        self, session: Session, publication: _Publication, record: AddressRecord, is_first: bool
     ) -> None:
+        """The first node's keepalives pass any number of NATs, and preserve a router's port in a stall."""
         paths, now = self._paths, self._paths.clock.time()
         if now >= publication.next_time and (not publication.unanswered_count or paths.try_count_retry()):
             if publication.unanswered_count > 1:
@@ -155,9 +172,9 @@ class Directory:
             paths.send_request(session, record)
         elif session.path.address and (record.addresses.local or not is_public(record.reachability)):
             # One keepalive per epoch reopens a rebooted router within an epoch.
-            window_index = paths.sender.budget.window_index
-            is_new_epoch = window_index != publication.keepalive_window_index
-            idle_seconds = now - session.path.send_time
-            if idle_seconds >= (paths.timeout_seconds if is_new_epoch else interval_seconds):
+            window_index, is_slow = paths.sender.budget.window_index, paths.is_stalled and not is_first
+            interval_seconds = STALLED_KEEPALIVE_SECONDS if is_slow else KEEPALIVE_SECONDS
+            is_new_epoch = is_first and window_index != publication.keepalive_window_index
+            if now - session.path.send_time >= (paths.timeout_seconds if is_new_epoch else interval_seconds):
                 publication.keepalive_window_index = window_index
-                paths.send_keepalive(session, session.path.address)
+                self._keepalives.send_keepalive(session, may_lease=not (is_first or is_slow))

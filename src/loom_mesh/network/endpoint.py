@@ -11,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 import msgspec
 
 from loom_mesh.chain.reachability import Reachability
-from loom_mesh.network import wire
+from loom_mesh.network import lookup_datagrams, wire
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherSuite
@@ -31,10 +31,11 @@ from loom_mesh.network.path_messages import (
     DialRequest,
     Grant,
     Lookup,
+    LookupReply,
     PathMessage,
     decode_path_message,
 )
-from loom_mesh.network.paths import PathManager
+from loom_mesh.network.paths import AMPLIFICATION_FACTOR, PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.relay import MessageRelay
 from loom_mesh.network.repair import RepairBuffer, select_repairs
@@ -45,6 +46,7 @@ _DIAL_BYTES = 39  # Over IPv4.
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_PATH_QUEUE_SECONDS = 4.0
+_MAX_SESSIONLESS_ATTEMPTS = 3
 
 
 class Endpoint:
@@ -234,6 +236,8 @@ class Endpoint:
                 self.received_bytes += byte_count
             else:
                 self._counters["unauthenticated_bytes"] += byte_count
+        elif data.startswith(lookup_datagrams.MARKER):
+            self._receive_lookup_datagram(data, address, byte_count)
         elif not wire.is_encrypted(data):
             self._receive_plain_datagram(data, address, byte_count)
         elif decrypted := self._sessions.decrypt_datagram(data):
@@ -248,8 +252,24 @@ class Endpoint:
             self._counters["unauthenticated_bytes"] += byte_count
             self._handshaker.send_reset(data, address)
 
+    def _receive_lookup_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
+        if (decoded := lookup_datagrams.decode_lookup(self._sessions, data)) is None:
+            self._counters["unauthenticated_bytes"] += byte_count
+            return
+        self.received_bytes += byte_count
+        session, message = decoded
+        is_registered = self._sessions.is_registered(session.transport_key)
+        if not self._meter.try_spend_quota(session, is_registered, byte_count):
+            self.budget.exclude_dropped(byte_count)
+        elif isinstance(message, LookupReply):
+            session.path.unanswered_count = 0
+            self._paths.handle_lookup_reply(session, message)
+        elif self._admit_path_request(session, is_registered, message):
+            session.is_lookup_sessionless, session.path.credit_bytes = True, AMPLIFICATION_FACTOR * byte_count
+            self._connectivity.handle_message(session, is_registered, address, message)
+
     def _receive_plain_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
-        if not data and (session := self._paths.handle_keepalive(address)):
+        if session := self._connectivity.keepalives.handle_datagram(data, address):
             self.received_bytes += byte_count
             self._meter.count_keepalive(session, byte_count)
         elif self._connectivity.tester.handle_dial(data, address):
@@ -376,6 +396,7 @@ class Endpoint:
         elif kind == Kind.PATH and is_within_quota:
             match path_message := decode_path_message(body):
                 case Lookup() | DialRequest() | AddressRecord() | Challenge():
+                    session.is_lookup_sessionless = False
                     self.record_request(session.transport_key, TrafficAccount.TRANSPORT)
                     if not self._admit_path_request(session, is_registered, path_message):
                         return
@@ -388,6 +409,14 @@ class Endpoint:
             if not self._meter.try_spend_unregistered_quota(byte_count):
                 return False
         return self._meter.try_count_path_request(session, request)
+
+    def _is_sessionless(self, session: Session, message: Lookup | LookupReply) -> bool:
+        """A lookup takes a handshake if earlier ones have failed, or its receiver needs this node's ticket."""
+        if isinstance(message, LookupReply):
+            return session.is_lookup_sessionless
+        target = self._sessions.get_session(session.path.pending_lookups.get(message.prefix, b""))
+        has_failed = target is not None and target.path.attempt_count > _MAX_SESSIONLESS_ATTEMPTS
+        return not (session.keys or has_failed) and self.get_introduction(session) is None
 
     def _has_short_queue(self) -> bool:
         return self.get_queued_bytes(Priority.CONTROL) <= _MAX_PATH_QUEUE_SECONDS * self.uplink_bytes_per_second
@@ -436,6 +465,10 @@ class Endpoint:
     def send_path_message(
         self, session: Session, address: Address, message: PathMessage, max_bytes: float = math.inf
     ) -> int:
+        if isinstance(message, Lookup | LookupReply) and self._is_sessionless(session, message):
+            data = lookup_datagrams.encode_lookup(session, message, self.get_wall_time())
+            max_bytes = max_bytes if self._has_short_queue() else 0
+            return self._send_maintenance(session, address, Kind.HANDSHAKE, data, TrafficAccount.TRANSPORT, max_bytes)
         if self._handshaker.needs_handshake(session, message):
             return self._handshaker.defer_message(session, address, message, max_bytes)
         if not self._has_short_queue() and not isinstance(message, Grant | Confirmation):
@@ -494,7 +527,8 @@ class Endpoint:
         max_bytes: float = math.inf,
     ) -> int:
         """Return the IP bytes that were queued. Without `account`, they are paid for already."""
-        priority = Priority.LIVENESS if account is TrafficAccount.FINALITY else Priority.CONTROL
+        is_urgent = account is TrafficAccount.FINALITY or (kind is Kind.HANDSHAKE and account is None)  # Votes wait.
+        priority = Priority.LIVENESS if is_urgent else Priority.CONTROL
         message = OutboundMessage(session, kind, body, priority, None)
         message.set_route(address, self._limits.datagram_bytes)
         if message.get_wire_bytes() > max_bytes:

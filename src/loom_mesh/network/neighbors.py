@@ -8,6 +8,7 @@ import math
 import random
 from collections.abc import Iterable, Mapping
 
+from loom_mesh.network.keepalives import Keepalives
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.paths import PathManager
 
@@ -16,8 +17,8 @@ _LEAD_SHARE = 0.75  # Of the time until an upcoming peer is needed. The rest is 
 
 
 class Neighbors:
-    def __init__(self, paths: PathManager, limits: TransportLimits) -> None:
-        self._paths, self._own_key = paths, paths.book.key.transport_key
+    def __init__(self, paths: PathManager, keepalives: Keepalives, limits: TransportLimits) -> None:
+        self._paths, self._keepalives, self._own_key = paths, keepalives, paths.book.key.transport_key
         self._interval_seconds = _OPENING_INTERVAL_BYTES / limits.uplink_bytes_per_second
         self._random = random.Random(paths.book.key.transport_secret + b"neighbors")
         self._current_times: dict[bytes, float] = {}  # By transport key, the earliest time of the opening.
@@ -46,7 +47,7 @@ class Neighbors:
                 if (session := paths.sessions.open_session(key)) is None:
                     continue
                 if paths.is_open(session):
-                    paths.keep_open(session)
+                    self._keepalives.keep_open(session)
                 elif now >= opening_time and paths.may_attempt(session):
                     is_funded = times is self._current_times or paths.sender.budget.count_spare_bytes() > 0
                     if is_funded and (session.path.attempt_count or self._try_count_opening()):

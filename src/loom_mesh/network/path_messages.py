@@ -27,6 +27,9 @@ class NodeAddresses(PathStruct, frozen=True):
     local: PackedAddress = b""  # For peers behind the same router.
     secondary: PackedAddress = b""
 
+    def has_same_router(self, other: "NodeAddresses") -> bool:
+        return self.primary[:-2] == other.primary[:-2]
+
 
 class AddressRecord(PathStruct, frozen=True, tag=0):
     """As a message, it asks a directory node to store the sender's record.

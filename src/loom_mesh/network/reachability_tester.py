@@ -3,7 +3,8 @@
 A helper reports the source address that it sees, and sends a dial-back datagram from another port to each address at
 which this node may be public. If one arrives, the node is public. Otherwise it is punchable if two helpers saw the same
 address. Some NATs admit every port of a host that the node has sent to, so a dial-back from such a host confirms only
-an address that is advertised, on a local interface, or already public.
+an address that is advertised, on a local interface, or already public. Otherwise the next helpers have another
+public node send it.
 
 If only one public node answers, the second helper is a member behind NAT, to which this node tries to punch a hole.
 """
@@ -21,7 +22,7 @@ from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_a
 from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
 from loom_mesh.network.path_messages import TOKEN_BYTES, Challenge, DialRequest, NodeAddresses, Response
-from loom_mesh.network.paths import PathManager
+from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, PathManager
 from loom_mesh.network.sessions import Session
 
 RETEST_SECONDS = 600.0
@@ -41,6 +42,7 @@ class _Test:
     token: int
     round_count: int = 0
     dial_count: int = 0
+    needs_relay: bool = False  # A dial-back has arrived that proves nothing.
     dial_time: float = 0.0  # When the dial-backs of the latest round are due.
     helper_addresses: set[Address] = field(default_factory=set)
     observations: tuple[dict[Address, Address], ...] = field(default_factory=lambda: ({}, {}))  # By family and helper.
@@ -122,8 +124,12 @@ class ReachabilityTester:
         is_proof = not is_solicited and (self._is_expected_public(address) or not self._has_contacted(test, source[0]))
         if is_proof and not self.is_outbound_only and len(test.dialed_addresses) < _MAX_DIAL_COUNT:
             test.dialed_addresses.add(address)
+        test.needs_relay |= not (is_solicited or is_proof or self.is_outbound_only) and self._has_relay_candidates()
         test.dial_count += 1
         return test.dial_count <= _MAX_DIAL_COUNT
+
+    def _has_relay_candidates(self) -> bool:
+        return len(self._book.get_peer_table().public_node_keys) >= _MIN_RELAY_CANDIDATES
 
     def _is_expected_public(self, address: Address) -> bool:
         book = self._book
@@ -163,7 +169,7 @@ class ReachabilityTester:
         self._next_time = paths.clock.time() + paths.timeout_seconds
         # Some NATs admit any port of a host that they have sent to, so the dial-back should come from another host.
         public_keys = self._book.get_peer_table().public_node_keys
-        relay_keys = self._random.sample(public_keys, 8) if len(public_keys) >= _MIN_RELAY_CANDIDATES else []
+        relay_keys = self._random.sample(public_keys, 8) if test.needs_relay and self._has_relay_candidates() else []
         relay_keys = [
             key for key in relay_keys if key != self._book.key.transport_key and not paths.sessions.get_session(key)
         ]
@@ -193,7 +199,16 @@ class ReachabilityTester:
         paths, book, table = self._paths, self._book, self._book.get_peer_table()
         keys = book.list_contacts()
         self._random.shuffle(keys)
-        keys.sort(key=lambda key: not table.is_public_node(key))
+        # This node needs keys with its directory nodes anyway, and a handshake costs more than a request.
+        directory_keys = set(
+            itertools.islice(book.iterate_directory_keys(book.key.transport_key), DIRECTORY_NODE_COUNT)
+        )
+        keys.sort(
+            key=lambda key: (
+                not table.is_public_node(key),
+                key not in directory_keys and not paths.sessions.has_keys(key),
+            )
+        )
         if book.key.transport_key not in table.entries:
             keys[:0] = book.hints  # A newcomer's chain state may list only nodes that have left.
         candidates = ((key, address) for key in keys for address in book.list_public_addresses(key, family))
@@ -252,6 +267,7 @@ class ReachabilityTester:
             self._book.key.transport_key
         )
         is_observed = len(test.observations[0]) >= (2 if level == PUNCHABLE else 3)
+        is_observed = is_observed and not test.needs_relay  # Then every round tries other relays.
         return level == PUBLIC or (
             is_observed and not is_expected_public and self._paths.clock.time() >= test.dial_time
         )

@@ -79,6 +79,9 @@ class Path:
     receive_time: float = -math.inf
     send_time: float = -math.inf
     keepalive_time: float = -math.inf
+    peer_keepalive_time: float = -math.inf
+    lease_time: float = -math.inf  # When this node last announced that it keeps its NAT open for this public peer.
+    peer_lease_end_time: float = -math.inf  # Until then, the peer keeps its NAT open without sending anything here.
 
     unanswered_count: int = 0  # Messages since the latest arrival...
     unanswered_time: float = 0.0  # ...and when the first of them was sent.
@@ -115,6 +118,9 @@ class Session:
     response_window: tuple[int, int] | None = None  # Of the latest response.
     deferred_messages: dict[tuple[Address, PathMessage], float] = field(default_factory=dict)  # With expiry times.
     retransmission_time: float = math.inf  # The peer's new process could not decrypt the messages since then.
+    sent_lookup_ticks: int = 0  # See `lookup_datagrams`.
+    received_lookup_timestamp: int | None = None
+    is_lookup_sessionless: bool = False  # The peer's latest lookup came without session keys, and so do the replies.
     conflict_count: int = 0  # Recent handshakes in which the peer had keys of another process with this node's key...
     conflict_time: float = -math.inf  # ...and the time of the latest.
     path: Path = field(default_factory=Path)

@@ -41,6 +41,8 @@ CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many 
 MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
 ROUND_HOPS = 6
+# The handshakes of many founders queue at each public node for seconds, and an early round would add as many again.
+MAX_UNCROWDED_FOUNDER_COUNT, CROWDED_ROUND_HOPS = 100, 18
 MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire at the same time.
 FALLBACK_ROUND_COUNT = 6  # After so many rounds on one ledger, a single reply lets a node vote, though not train.
 POLLS_PER_INTRODUCTION = 8
@@ -458,7 +460,8 @@ class Poller:
             self._needs_observation() and (self._round_count < MAX_ROUND_COUNT or not state.epoch)
         ):
             poll_count = max(1, *self._count_needed_peers())
-            delay = ROUND_HOPS * timing.hop_seconds
+            is_crowded = not state.epoch and len(state.registry) > MAX_UNCROWDED_FOUNDER_COUNT
+            delay = (CROWDED_ROUND_HOPS if is_crowded else ROUND_HOPS) * timing.hop_seconds
         else:
             poll_count = not state.is_finished and (
                 (self._local.progress.is_tip_overdue() and not self.is_retrying_round)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from loom_mesh.chain.records import Certificate
 from loom_mesh.exchange.channel import BODY_STREAM, is_attestation_stream
-from loom_mesh.network import wire
+from loom_mesh.network import lookup_datagrams, wire
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address
@@ -47,4 +47,6 @@ class ObservedEndpoint(Endpoint):
         else:
             is_path = message.kind is wire.Kind.PATH
             name = type(decode_path_message(message.payload)).__name__ if is_path else message.kind.name.lower()
+            if message.kind is wire.Kind.HANDSHAKE and message.payload.startswith(lookup_datagrams.MARKER):
+                name = "sessionless lookup"
             self.on_datagram_sent(f"transport {name}", None, self.sent_bytes - previous_bytes)
