@@ -47,7 +47,7 @@ class Keepalives:
             return
         path.send_time = now
         may_lease = may_lease and self._book.get_peer_table().is_public_node(session.transport_key)
-        is_leased = path.receive_time < path.lease_time and now < path.lease_time + LEASE_SECONDS
+        is_leased = path.receive_time <= path.lease_time and now < path.lease_time + LEASE_SECONDS
         if is_leased and not (may_lease and now + MAPPING_SECONDS > path.lease_time + LEASE_SECONDS):
             sender.send_opener(path.address, _HOP_LIMIT)
             return
