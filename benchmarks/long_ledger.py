@@ -132,7 +132,7 @@ def measure_light_client(chain, new_key_count):
                 block = replace(entries[state.epoch + 1].block, epoch=chain.state.epoch + 1)
                 chain.state = chain.rules.apply_entry(chain.state, replace(entries[state.epoch + 1], block=block))
         entries[chain.state.epoch + 1] = chain.create_entry(())
-        states[chain.state.epoch + 1] = msgspec.msgpack.encode(chain.state)
+        states[chain.state.epoch + 1] = chain.state.encode_fields()
 
     def read_parent_state(block):
         byte_counts.append(len(states[block.epoch]) + len(msgspec.msgpack.encode(entries[block.epoch])))

@@ -13,7 +13,7 @@ from loom_mesh.chain.open_credit import add_commitments, collect_open_tasks, ite
 from loom_mesh.chain.records import Equivocation, Identity, Kind, RemoveKey, Topic, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.chain.state import Ban, ChainState, CreditPeriod
+from loom_mesh.chain.state import Ban, CreditPeriod, decode_state
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.proofs import create_late_proof, iterate_due_proofs, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import MAX_REPORTS_PER_SECOND, ForwardedProofs, RemovedKeyProver
@@ -46,7 +46,7 @@ def assert_proof_credits_once(chain, public_key, results):
     for _ in range(2):
         state = chain.append_block(proof, proof)
         assert get_credit(state, public_key) == credit + TASK_COUNT
-        assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
+        assert decode_state(state.encode_fields()).state_root == state.state_root
     assert not any(iterate_late_proofs(chain.state, public_key, results))
 
 
@@ -71,7 +71,7 @@ def test_later_absentees_do_not_displace_open_credit(create_chain):
     for _ in range(2):
         local.state = state = chain.append_block(proof, proof)
         assert get_credit(state, public_key) == TASK_COUNT
-        assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
+        assert decode_state(state.encode_fields()).state_root == state.state_root
     assert not any(iterate_due_proofs(local, results[chain.genesis.run_id], is_leaving=False))
 
 

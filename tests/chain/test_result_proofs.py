@@ -1,4 +1,3 @@
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -6,7 +5,7 @@ from loom_mesh.chain.checkpoints import create_commitment, create_commitment_sal
 from loom_mesh.chain.open_credit import MAX_PRESENT_VISIT_COUNT, VISIT_INTERVAL_EPOCHS, iterate_owned_tasks
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import decode_state
 from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.claims import TaskResult
@@ -34,7 +33,7 @@ def test_proof_credits_its_author_once_for_each_task_up_to_its_epoch(chain):
     state = chain.append_block(proof, proof, create_proof(chain, node_id, 2))
     assert state.credits[node_id] == sum(state.credits) == 3
     assert not chain.is_accepted(proof)
-    assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
+    assert decode_state(state.encode_fields()).state_root == state.state_root
 
 
 def test_proof_needs_the_change_hash_and_membership_in_the_group(chain):
@@ -87,7 +86,7 @@ def test_key_proves_its_tasks_once_after_its_account_has_expired(chain):
     for _ in range(3):
         state = chain.append_block(proof, proof)
         assert state.credits[new_id] == sum(state.credits) == 3
-        assert msgspec.msgpack.decode(state.encode_fields(), type=ChainState).state_root == state.state_root
+        assert decode_state(state.encode_fields()).state_root == state.state_root
     append_blocks(chain, (MAX_PRESENT_VISIT_COUNT + 1) * VISIT_INTERVAL_EPOCHS)
     assert min(row.first_epoch for row in chain.state.open_tasks) > 100
 

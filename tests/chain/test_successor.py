@@ -10,7 +10,7 @@ from loom_mesh.chain.checkpoints import create_commitment, create_commitment_sal
 from loom_mesh.chain.genesis import Genesis, create_member
 from loom_mesh.chain.open_credit import list_owned_epochs
 from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataConfig
@@ -71,7 +71,7 @@ def test_every_field_of_the_state_is_inherited_or_reset_for_a_reason(create_chai
     migrate_chain(chain)
     for name in EQUAL_FIELDS:
         assert getattr(chain.state, name) == getattr(old_state, name), name
-    assert msgspec.msgpack.decode(chain.state.encode_fields(), type=ChainState).trained_epoch_count == 2
+    assert decode_state(chain.state.encode_fields()).trained_epoch_count == 2
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(chain.genesis), type=Genesis).run_id == chain.genesis.run_id
 
 

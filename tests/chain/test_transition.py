@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Kind, LedgerEntry, Topic
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import decode_state
 from loom_mesh.errors import ChainError
 
 
@@ -47,7 +47,7 @@ def test_header_needs_the_beacon_signature_of_the_leader_of_its_view(chain):
 def test_decoded_state_has_the_same_successor(create_chain):
     chain = create_chain(audit_fraction=1.0, audit_run_epochs=1)
     for _ in range(4):
-        decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(chain.state), type=ChainState)
+        decoded = decode_state(chain.state.encode_fields())
         assert chain.rules.apply_entry(decoded, chain.create_entry()) == chain.append_block()
 
 

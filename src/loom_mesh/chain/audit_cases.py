@@ -66,7 +66,8 @@ def is_refuted_by_alarm(evidence: Forgery, alarm: AuditCase) -> bool:
 
 def _select_running_nodes(state: ChainState) -> set[int]:
     """The smallest registry cannot evict a node that has stopped."""
-    return {node_id for node_id in state.registry if state.missed_heartbeats.get(node_id, 0) < EVICTION_MISS_COUNT}
+    stopped = (node_id for node_id, count in state.missed_heartbeats.items() if count >= EVICTION_MISS_COUNT)
+    return set(state.registry).difference(stopped)
 
 
 def _order_auditors(case: AuditCase, state: ChainState, is_jury: bool) -> list[int]:

@@ -6,11 +6,13 @@ which therefore gets a far smaller share, and lasts only until the next schedule
 """
 
 import itertools
+import math
 from fractions import Fraction
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import derive_initial_beacon, shuffle_nodes
+from loom_mesh.chain.caching import cache_latest_call
 from loom_mesh.chain.candidates import LAG_EPOCHS, select_candidates
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.forgery_budget import (
@@ -103,11 +105,18 @@ def _draw_early_era(genesis: Genesis, state: ChainState, previous: Era, start_ep
 
 def _has_depleted_groups(mesh: MeshConfig, era: Era, registry: set[int]) -> bool:
     """A group is depleted if departures leave it no threshold once its hostile share withholds."""
-    honest_share, depleted_count = 1 - Fraction(str(mesh.max_hostile_fraction)), 0
+    min_count, depleted_count = math.ceil(era.threshold / (1 - Fraction(str(mesh.max_hostile_fraction)))), 0
     for attesters in map(era.get_attesters, range(era.group_count)):
-        count = len(registry.intersection(attesters))
-        depleted_count += count < len(attesters) and honest_share * count < era.threshold
+        depleted_count += len(registry.intersection(attesters)) < min(min_count, len(attesters))
     return DEPLETED_GROUP_DIVISOR * depleted_count >= era.group_count
+
+
+@cache_latest_call
+def _index_members(era: Era) -> tuple[dict[int, int], set[int], set[int]]:
+    """Return the reachability by member, the public members and the attesters."""
+    classes = dict(zip(itertools.chain(*era.groups), map(get_reachability, era.links), strict=True))
+    collectors = {node_id for node_id, item in classes.items() if is_public(item)}
+    return classes, collectors, set(itertools.chain(*map(era.get_attesters, range(era.group_count))))
 
 
 def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
@@ -115,10 +124,9 @@ def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
     if era.is_provisional:
         quiet_epoch_count = state.epoch - max(0, *(account.presence_epoch for account in state.accounts))
         return quiet_epoch_count >= FOUNDER_RELINK_EPOCHS[0] + 1 or state.epoch >= FOUNDER_RELINK_EPOCHS[-1]
-    classes = dict(zip(itertools.chain(*era.groups), map(get_reachability, era.links), strict=True))
-    relinked_count = sum(item != state.accounts[node_id].profile.reachability for node_id, item in classes.items())
-    collectors = {node_id for node_id, item in classes.items() if is_public(item)}
-    attesters = set(itertools.chain(*map(era.get_attesters, range(era.group_count))))
+    classes, collectors, attesters = _index_members(era)
+    accounts = state.accounts
+    relinked_count = sum([item != accounts[node_id].profile.reachability for node_id, item in classes.items()])
     registry, frozen_nodes = set(state.registry), select_candidates(state).nodes
     candidates = registry.intersection(frozen_nodes)
     # Where a capture is possible, an early draw has fewer groups, so healthy groups are worth keeping.

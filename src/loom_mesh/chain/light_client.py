@@ -1,11 +1,9 @@
 """Verifies a recent block without the blocks before it. Unregistered nodes and outside clients share these rules."""
 
-import msgspec
-
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import Block, Certificate, Kind, Record, Topic, build_possession_message, hash_block
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Account, ChainState
+from loom_mesh.chain.state import Account, ChainState, decode_state
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import SIGNATURE_BYTES
@@ -20,8 +18,8 @@ class CertifiedBlock(Record, frozen=True):
 def decode_parent_state(block: Block, data: bytes) -> ChainState:
     """Return the state before `block`. Raises ChainError unless `data` matches `block.state_root`."""
     try:
-        state = msgspec.msgpack.decode(data, type=ChainState)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        state = decode_state(data)
+    except ValueError as error:
         raise ChainError(block.epoch, f"the state before this block is malformed: {error}") from None
     if (state.epoch + 1, state.block_hash, state.state_root) != (block.epoch, block.parent_hash, block.state_root):
         raise ChainError(block.epoch, f"the state before this block does not match {block.state_root.hex()}")

@@ -2,11 +2,14 @@
 
 import functools
 import itertools
+import operator
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.caching import cache_latest_call
 from loom_mesh.chain.planner import ExchangePlan
 from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
 from loom_mesh.chain.records import (
@@ -34,6 +37,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 DEGRADED_ABSENT_FRACTION = 0.2
 RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks after it.
 STATE_CHUNK_BYTES = 4096
+MAX_ASSIGNMENT_COUNT = 2 * RECENT_EPOCH_COUNT  # In an encoded state. Each can expand to a copy of the registry.
 MAX_UNMATCHED_FOUNDER_COUNT = 8
 MAX_POLLED_FOUNDER_COUNT = 99  # A task on checkpoint 0 needs the confirmations of a third of the founders.
 
@@ -56,9 +60,18 @@ def _list_index_keys(account: Account) -> tuple[bytes, bytes]:
     return account.identity.public_key, account.identity.transport_key[:KEY_PREFIX_BYTES]
 
 
+def _list_changed_ids(previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> list[int]:
+    is_changed = map(operator.is_not, accounts, itertools.chain(previous, itertools.repeat(None)))
+    return [] if accounts is previous else list(itertools.compress(itertools.count(), is_changed))
+
+
 def _update_index(index: AccountIndex, previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> AccountIndex:
-    pairs = enumerate(itertools.zip_longest(previous, accounts))
-    changes = [(node_id, old, new) for node_id, (old, new) in pairs if old is None or old.identity is not new.identity]
+    changes = [
+        (node_id, old, accounts[node_id])
+        for node_id in _list_changed_ids(previous, accounts)
+        for old in previous[node_id : node_id + 1] or [None]
+        if old is None or old.identity is not accounts[node_id].identity
+    ]
     index = index.copy() if changes else index
     for node_id, old, new in changes:
         for key in _list_index_keys(old) if old else ():
@@ -101,6 +114,17 @@ class Roster(NamedTuple):
 
     nodes: tuple[int, ...]
     public_nodes: tuple[int, ...]
+
+
+@functools.lru_cache(maxsize=4 * MAX_ASSIGNMENT_COUNT)
+def toggle_nodes(first: tuple[int, ...], second: tuple[int, ...]) -> tuple[int, ...]:
+    """Return the symmetric difference of two ascending lists."""
+    return tuple(sorted(set(first).symmetric_difference(second))) if second else first
+
+
+@cache_latest_call
+def _select_roster(registry: tuple[int, ...], accounts: tuple[Account, ...]) -> Roster:
+    return Roster(registry, tuple([node for node in registry if is_public(accounts[node].profile.reachability)]))
 
 
 class Era(Record, frozen=True):
@@ -338,8 +362,8 @@ class ChainState(Record, frozen=True, dict=True):
         return self.assignments[0].training_epoch - 1
 
     def encode_fields(self) -> bytes:
-        """Return the bytes that `state_root` covers."""
-        return msgspec.msgpack.encode(self)
+        """Return the bytes that `state_root` covers. `decode_state` is the inverse."""
+        return msgspec.msgpack.encode(_convert_assignments(self, is_encoding=True))
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:
@@ -362,8 +386,7 @@ class ChainState(Record, frozen=True, dict=True):
 
     @functools.cached_property
     def roster(self) -> Roster:
-        public_nodes = (node for node in self.registry if is_public(self.accounts[node].profile.reachability))
-        return Roster(self.registry, tuple(public_nodes))
+        return _select_roster(self.registry, self.accounts)
 
     @functools.cached_property
     def peer_table(self) -> PeerTable:
@@ -424,3 +447,36 @@ class ChainState(Record, frozen=True, dict=True):
 
     def get_assignment(self, epoch: int) -> Assignment:
         return self.assignments[epoch - self.epoch - 1]
+
+
+def _convert_assignments(state: ChainState, is_encoding: bool) -> ChainState:
+    """An encoded assignment holds only the differences from the next one, and no members if its era is the same."""
+    converted, era = [], None
+    bases = state.registry, *state.candidates, state.candidates.public_nodes
+    for assignment in reversed((*(merged.assignment for merged in state.recent), *state.assignments)):
+        lists = assignment.registry, *assignment.candidates, assignment.public_nodes
+        registry, nodes, public_candidates, public_nodes = map(toggle_nodes, bases, lists)
+        if is_encoding:
+            new_era = replace(assignment.era, groups=(), links=b"") if assignment.era == era else assignment.era
+            bases, era = lists, assignment.era
+        else:
+            new_era = assignment.era if assignment.era.groups or era is None else era
+            bases, era = (registry, nodes, public_candidates, public_nodes), new_era
+        candidates = Roster(nodes, public_candidates)
+        converted.append(
+            replace(assignment, era=new_era, registry=registry, candidates=candidates, public_nodes=public_nodes)
+        )
+    converted.reverse()
+    recent = tuple(replace(merged, assignment=item) for merged, item in zip(state.recent, converted, strict=False))
+    return replace(state, recent=recent, assignments=tuple(converted[len(recent) :]))
+
+
+def decode_state(data: bytes) -> ChainState:
+    """Raise ValueError if `data` is malformed."""
+    try:
+        state = msgspec.msgpack.decode(data, type=ChainState)
+    except msgspec.DecodeError as error:
+        raise ValueError(str(error)) from None
+    if (assignment_count := len(state.recent) + len(state.assignments)) > MAX_ASSIGNMENT_COUNT:
+        raise ValueError(f"{assignment_count=} exceeds {MAX_ASSIGNMENT_COUNT=}")
+    return _convert_assignments(state, is_encoding=False)

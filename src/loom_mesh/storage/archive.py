@@ -12,7 +12,7 @@ from loom_mesh.chain.audit_cases import list_audit_base_epochs
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest, skip_replaced_weights
 from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import AdoptWeights, Block, LateProof, LedgerEntry, list_part_digests
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import find_upcoming_adoption, list_prepared_epochs
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
@@ -160,8 +160,11 @@ class Archive:
     def find_stored_state(self, epoch: int) -> ChainState | None:
         if not epoch:
             return self.rules.create_initial_state()
-        state = decode_value(self.store.read_record(f"state/{epoch}") or b"", ChainState)
-        return state if state and state.epoch == epoch else None
+        try:
+            state = decode_state(self.store.read_record(f"state/{epoch}") or b"")
+        except ValueError:
+            return None
+        return state if state.epoch == epoch else None
 
     def read_nearest_state(self, epoch: int) -> ChainState:
         """Return the state of `epoch`, or the one before the first missing entry that it depends on."""

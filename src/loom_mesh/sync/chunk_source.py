@@ -13,6 +13,7 @@ from loom_mesh.errors import ChainError
 from loom_mesh.network.chunks import ChunkKey
 from loom_mesh.storage.archive import Archive, read_required_blob, read_state_record
 from loom_mesh.sync.compression import compress_blob
+from loom_mesh.sync.founder_dictionary import FounderDictionary
 from loom_mesh.sync.history.ledger_replica import LedgerReplica
 from loom_mesh.sync.history.live_replica import LiveReplica
 from loom_mesh.sync.streams import Stream
@@ -50,7 +51,10 @@ class ReplicaChunkSource:
             return self._replica.read_served_entry(epoch)
         is_state_chunk = key.stream == Stream.STATE and not store.has_blob(key.digest)
         blob = self._read_state_blobs(epoch - 1).get(key.digest) if is_state_chunk else None
-        return compress_blob(blob or read_required_blob(store, epoch, key.digest))
+        return self._compress_blob(key, blob or read_required_blob(store, epoch, key.digest))
+
+    def _compress_blob(self, key: ChunkKey, blob: bytes) -> bytes:
+        return compress_blob(blob)
 
     def _split_state(self, epoch: int) -> dict[bytes, bytes]:
         buffers = [read_state_record(self._replica.store, epoch)]
@@ -63,7 +67,10 @@ class ChunkSource(ReplicaChunkSource):
 
     def __init__(self, archive: Archive) -> None:
         super().__init__(LiveReplica(archive))
-        self._archive = archive
+        self._archive, self._founders = archive, FounderDictionary(archive.rules.genesis)
+
+    def _compress_blob(self, key: ChunkKey, blob: bytes) -> bytes:
+        return self._founders.compress_chunk(blob) if key.stream == Stream.STATE else compress_blob(blob)
 
     def _encode_chunk(self, key: ChunkKey) -> bytes:
         if key.stream != Stream.BLOCK:

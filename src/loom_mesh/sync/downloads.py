@@ -33,6 +33,7 @@ class Channel:
         self._candidates: Sequence[bytes] = ()
         self._excluded: deque[bytes] = deque(maxlen=MAX_EXCLUDED_SOURCE_COUNT)
         self.on_progress: Callable[[], None] = lambda: None  # For a step of a download that yields no record yet.
+        self.decompress_blob: Callable[[bytes, int], bytes | None] = decompress_blob
 
     def set_sources(self, candidates: Sequence[bytes]) -> None:
         self._candidates, excluded = candidates, set(self._excluded)
@@ -69,7 +70,7 @@ class Channel:
 
     def fetch_blob(self, epoch: int, digest: bytes, max_bytes: int, on_received: Callable[[bytes], None]) -> None:
         def accept_blob(source: bytes, data: bytes) -> bool:
-            blob = decompress_blob(data, max_bytes)
+            blob = self.decompress_blob(data, max_bytes)
             if blob is None or hash_bytes(blob) != digest:
                 return False
             on_received(blob)

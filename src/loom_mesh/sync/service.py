@@ -24,6 +24,7 @@ from loom_mesh.sync.catch_up.snapshot_repair import SnapshotRepair
 from loom_mesh.sync.catch_up.weights import WeightSync
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.sync.fetcher import BlobFetcher
+from loom_mesh.sync.founder_dictionary import FounderDictionary
 from loom_mesh.sync.history.custody import Custody
 from loom_mesh.sync.history.custody_server import CustodyServer
 from loom_mesh.sync.history.handover import Handover
@@ -72,6 +73,7 @@ class SyncService:
             account = TrafficAccount.SYNC if stream in HISTORY_STREAMS else TrafficAccount.RESYNC
             resolver = Resolver(outbox, transport, account, Peer, local.timing, self._count_reserved_bytes)
             self._channels[stream] = Channel(resolver, stream)
+        self._channels[Stream.STATE].decompress_blob = FounderDictionary(local.rules.genesis).decompress_chunk
         tip_epoch = local.state.epoch if has_weights else -1
         self.ledger = Ledger(outbox, local, archive, self._channels, trusted_checkpoint, tip_epoch)
         self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
