@@ -16,7 +16,9 @@ def test_state_survives_its_encoding_across_churn_and_eras(create_chain, pipelin
         join, presence = chain.create_join(len(chain.keys)), chain.create_presence(relinked, reachability=OUTBOUND_ONLY)
         chain.keys.append(chain.create_key(len(chain.keys)))
         state = chain.append_block(join, presence, chain.create_departure(leaver))
-        assert decode_state(state.encode_fields()) == state
+        assert (decoded := decode_state(state.encode_fields())) == state
+        if state.epoch % 3:  # The inherited table is then one or two blocks old.
+            assert decoded.peer_table.entries == state.peer_table.entries
 
 
 def test_assignments_repeat_neither_the_registry_nor_the_era(create_chain):

@@ -46,7 +46,7 @@ def _list_present_nodes(state: ChainState, attendance: Attendance) -> set[int]:
 
 def _select_cancelled_misses(miss_counts: Mapping[int, int], present: set[int], age: int) -> dict[int, int]:
     """A heartbeat from before a node's first miss says nothing about its absence."""
-    return {node_id: count for node_id in present if (count := miss_counts.get(node_id, 0)) > max(0, age)}
+    return {node_id: count for node_id, count in miss_counts.items() if count > max(0, age) and node_id in present}
 
 
 def find_cancelled_misses(state: ChainState, operation: Operation) -> dict[int, int]:

@@ -52,9 +52,8 @@ def select_departures(
     if len(staying) < compute_quorum(min_size):  # The whole mesh is stopping. Any quorum of it can resume the run.
         return DepartureResult([], sorted(leavers))
     result = DepartureResult([], [])
-    if (public_leavers := select_public_nodes(accounts, leavers)) and not select_public_nodes(
-        accounts, staying - absent
-    ):
+    has_public_node = any(is_public(accounts[node].profile.reachability) for node in staying if node not in absent)
+    if (public_leavers := select_public_nodes(accounts, leavers)) and not has_public_node:
         result.retained.append(min(public_leavers))
     node_count, absent_count = len(registry), len(absent)
     candidates = sorted(leavers - set(result.retained), key=lambda node_id: (node_id not in absent, node_id))

@@ -6,7 +6,7 @@ Those belong to a key hash, so they outlive an account and a run. See journal/op
 
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -150,8 +150,8 @@ def _prune_commitments(row: OpenTasks) -> OpenTasks:
     return replace(row, commitments=_pack_table(_COMMITMENT, kept))
 
 
-def _count_visit(row: OpenTasks, present_keys: set[bytes]) -> OpenTasks:
-    if not (key_hashes := present_keys.intersection(_unpack_table(_OWNER, row.owners))):
+def _count_visit(row: OpenTasks, is_present: Callable[[bytes], bool]) -> OpenTasks:
+    if not (key_hashes := list(filter(is_present, _unpack_table(_OWNER, row.owners)))):
         return row
     counts = _unpack_table(_VISIT_COUNT, row.visit_counts)
     counts |= {key_hash: counts.get(key_hash, 0) + 1 for key_hash in key_hashes}
@@ -164,14 +164,17 @@ def visit_rows(state: ChainState) -> ChainState:
 
     Inherited tasks never expire: all members have some, and they take turns with their proofs.
     """
-    misses = state.missed_heartbeats
-    present_keys = {state.get_key_hash(node) for node in state.registry if misses.get(node, 0) < SUSPECT_MISS_COUNT}
+    registry = set(state.registry)
     first_open_epochs = {period.group: period.first_epoch for period in reversed(state.credit_periods)}
+
+    def is_present(key_hash: bytes) -> bool:
+        node_id = state.find_account_id(key_hash)
+        return node_id in registry and state.missed_heartbeats.get(node_id, 0) < SUSPECT_MISS_COUNT
 
     def visit_row(row: OpenTasks) -> OpenTasks:
         if row.run_prefix != CURRENT_RUN or (state.epoch + row.group) % VISIT_INTERVAL_EPOCHS:
             return row
-        row = _count_visit(row, present_keys)
+        row = _count_visit(row, is_present)
         is_open = _get_provable_epochs(row).stop > first_open_epochs.get(row.group, state.epoch)
         return row if is_open else _prune_commitments(row)
 

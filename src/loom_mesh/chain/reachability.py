@@ -47,7 +47,7 @@ class PeerTable:
     def __init__(self, entries: dict[bytes, PeerEntry]) -> None:
         self.entries = entries
         self._sorted_keys = sorted(entries)
-        self.public_node_keys = list(filter(self.is_public_node, self._sorted_keys))
+        self.public_node_keys = sorted([key for key, (_, reachability) in entries.items() if is_public(reachability)])
 
     def is_public_node(self, key: bytes) -> bool:
         return key in self.entries and is_public(self.entries[key].reachability)

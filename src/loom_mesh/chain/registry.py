@@ -73,6 +73,7 @@ class RegistryEditor:
         self._expired_accounts = dict(state.expired_accounts)
         self._used_invitations = {key: epoch for key, epoch in state.used_invitations.items() if epoch >= state.epoch}
         self._joined_keys: set[bytes] = set()
+        self._joined_ids: dict[bytes, int] = {}  # By key hash.
         self._departures: list[tuple[Assignment, Departure]] = []
         self.absences = AbsenceEditor(self.verifier, state)
 
@@ -106,6 +107,7 @@ class RegistryEditor:
         self._credits[node_id : node_id + 1] = [expired.credit if expired else 0]
         self._registry.add(node_id)
         self._joined_keys |= keys
+        self._joined_ids[key_hash] = node_id
         return True
 
     def apply_presence(self, presence: Presence) -> bool:
@@ -200,8 +202,10 @@ class RegistryEditor:
         return self.absences.build_state(state, leader)
 
     def _find_account(self, key_hash: bytes) -> int | None:
-        hashes = (hash_public_key(account.identity.public_key) for account in self._accounts)
-        return next((node_id for node_id, item in enumerate(hashes) if item == key_hash), None)
+        """A Join of this block may have added the account, or taken its id."""
+        node_id = self._joined_ids.get(key_hash, self._state.find_account_id(key_hash))
+        is_current = node_id is not None and hash_public_key(self._accounts[node_id].identity.public_key) == key_hash
+        return node_id if is_current else None
 
     def _can_register(self, profile: Profile) -> bool:
         if profile.lacks_history and not self._state.has_history_quorum(len(self._registry) + 1):

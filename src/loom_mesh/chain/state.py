@@ -53,11 +53,12 @@ class Account(Record, frozen=True):
     admission_id: bytes = b""  # See `chain.admission_ids`.
 
 
-AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, and by the prefix of the transport key.
+AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, its hash and the prefix of the transport key.
 
 
-def _list_index_keys(account: Account) -> tuple[bytes, bytes]:
-    return account.identity.public_key, account.identity.transport_key[:KEY_PREFIX_BYTES]
+def _list_index_keys(account: Account) -> tuple[bytes, ...]:
+    identity = account.identity
+    return identity.public_key, hash_public_key(identity.public_key), identity.transport_key[:KEY_PREFIX_BYTES]
 
 
 def _list_changed_ids(previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> list[int]:
@@ -119,6 +120,8 @@ class Roster(NamedTuple):
 @functools.lru_cache(maxsize=4 * MAX_ASSIGNMENT_COUNT)
 def toggle_nodes(first: tuple[int, ...], second: tuple[int, ...]) -> tuple[int, ...]:
     """Return the symmetric difference of two ascending lists."""
+    if first == second:
+        return ()
     return tuple(sorted(set(first).symmetric_difference(second))) if second else first
 
 
@@ -370,7 +373,10 @@ class ChainState(Record, frozen=True, dict=True):
         return _update_index({}, (), self.accounts)
 
     def inherit_caches(self, parent: "ChainState") -> "ChainState":
-        """Return this state, with the account index of `parent` updated instead of rebuilt."""
+        """Return this state, which will update the account index and the peer table of `parent`, not rebuild them."""
+        has_table = "peer_table" in parent.__dict__
+        source = (parent.registry, parent.accounts, parent.peer_table) if has_table else parent._peer_table_source
+        self.__dict__["_peer_table_source"] = source
         self.__dict__["_account_index"] = _update_index(parent._account_index, parent.accounts, self.accounts)
         return self
 
@@ -389,14 +395,21 @@ class ChainState(Record, frozen=True, dict=True):
         return _select_roster(self.registry, self.accounts)
 
     @functools.cached_property
+    def _peer_table_source(self) -> tuple[tuple[int, ...], tuple[Account, ...], PeerTable]:
+        """The registry, accounts and peer table of an earlier state."""
+        return (), (), PeerTable({})
+
+    @functools.cached_property
     def peer_table(self) -> PeerTable:
-        accounts = map(self.accounts.__getitem__, self.registry)
-        return PeerTable(
-            {
-                item.identity.transport_key: PeerEntry(item.identity.public_key, item.profile.reachability)
-                for item in accounts
-            }
-        )
+        registry, accounts, table = self._peer_table_source
+        self.__dict__.pop("_peer_table_source", None)
+        previous_ids, current_ids, entries = set(registry), set(self.registry), table.entries.copy()
+        kept_ids = (previous_ids & current_ids).difference(_list_changed_ids(accounts, self.accounts))
+        for node_id in previous_ids - kept_ids:
+            entries.pop(accounts[node_id].identity.transport_key, None)
+        for item in map(self.accounts.__getitem__, sorted(current_ids - kept_ids)):
+            entries[item.identity.transport_key] = PeerEntry(item.identity.public_key, item.profile.reachability)
+        return PeerTable(entries)
 
     @property
     def has_many_absent_nodes(self) -> bool:
@@ -422,6 +435,10 @@ class ChainState(Record, frozen=True, dict=True):
 
     def find_node_ids(self, key_prefix: bytes) -> tuple[int, ...]:
         return self._account_index.get(key_prefix, ())
+
+    def find_account_id(self, key_hash: bytes) -> int | None:
+        """Return the id of the account whose public key has `key_hash`."""
+        return next(iter(self._account_index.get(key_hash, ())), None)
 
     def find_node_id(self, transport_key: bytes) -> int | None:
         for node_id in self.find_node_ids(transport_key[:KEY_PREFIX_BYTES]):

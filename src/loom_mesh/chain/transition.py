@@ -212,7 +212,7 @@ class ChainRules:
         state = add_commitments(
             state, merged.assignment, {group: item for group, item in enumerate(commitments) if item}
         )
-        state = visit_rows(state)
+        state = visit_rows(state.inherit_caches(parent))
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(
