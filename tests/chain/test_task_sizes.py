@@ -2,9 +2,15 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import MeshConfig
-from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, ChangeTraining, TaskDeclaration
+from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, ChangeTraining, Lateness, TaskDeclaration
 from loom_mesh.chain.steering import change_controls
-from loom_mesh.chain.task_sizes import MIN_PERCENT, get_task_seconds, list_task_sizes
+from loom_mesh.chain.task_sizes import (
+    MIN_PERCENT,
+    RECOVERY_EPOCHS,
+    get_lateness_topic,
+    get_task_seconds,
+    list_task_sizes,
+)
 
 
 def declare_capacities(chain, capacities):
@@ -60,7 +66,7 @@ def test_departure_changes_the_pacing_member_only_after_a_reset(create_chain):
 
 def declare_duration(chain, milliseconds, block_count, **options):
     for _ in range(block_count):
-        chain.append_block(TaskDeclaration(milliseconds, is_late=False), **options)
+        chain.append_block(TaskDeclaration(milliseconds), **options)
     return chain.state.assignments[-1]
 
 
@@ -98,14 +104,36 @@ def test_steered_size_or_duration_ends_the_feedback(create_chain, change, expect
     assert get_task_seconds(chain.state) == declare_duration(chain, 20_000, 2).task_seconds == expected
 
 
-def test_leaders_correct_only_their_own_group_until_the_next_era(create_chain):
+def create_lateness(chain, assignment, group, missing_count=0):
+    attesters, topic = assignment.era.get_attesters(group), get_lateness_topic(assignment, group)
+    signers = attesters[: assignment.era.threshold - missing_count]
+    return Lateness(
+        assignment.epoch, group, chain.create_certificate(topic, assignment.task_id, attesters, signers).aggregate
+    )
+
+
+def test_lateness_needs_the_threshold_and_counts_once_per_task_size(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1)
+    assignment = declare_capacities(chain, dict.fromkeys(range(24), 100))
+    lateness = create_lateness(chain, assignment, 0)
+    invalid = [create_lateness(chain, assignment, 0, 1), *(replace(lateness, group=group) for group in (1, 2))]
+    assert not any(map(chain.is_accepted, [*invalid, replace(lateness, epoch=lateness.epoch - 1)]))
+    assert chain.append_block(lateness, lateness).assignments[-1].settings.task_sizes in ((92, 100), (93, 100))
+    assert not chain.is_accepted(create_lateness(chain, chain.state.assignments[-1], 0))
+    assert chain.is_accepted(create_lateness(chain, chain.append_block().assignments[-1], 0))
+    for _ in range(8 * RECOVERY_EPOCHS):
+        chain.append_block()
+    assert chain.state.assignments[-1].settings.task_sizes == (100, 100)
+
+
+def test_lateness_halves_a_task_at_most_and_ends_with_its_era(create_chain):
     chain = create_chain(24, group_count=2, task_seconds=1, era_epochs=64)
     declare_capacities(chain, dict.fromkeys(range(24), 100))
-    while (assignment := chain.state.assignments[-1]).epoch < 64:
-        current = chain.state.assignments[0]
-        chain.append_block(TaskDeclaration(1000, is_late=current.find_group(current.leader) == 0))
-    assert assignment.settings.task_sizes == (MIN_PERCENT, 100)
-    assert chain.append_block().assignments[-1].settings.task_sizes == (100, 100)
+    sizes = []
+    while (assignment := chain.state.assignments[-1]).era.start_epoch == 1:
+        sizes.append(assignment.settings.task_sizes)
+        chain.append_block(create_lateness(chain, assignment, 0))
+    assert (min(sizes), assignment.settings.task_sizes) == ((MIN_PERCENT, 100), (100, 100))
 
 
 def test_omissions_shrink_a_task_until_its_reset_is_pending(create_chain):
@@ -113,8 +141,8 @@ def test_omissions_shrink_a_task_until_its_reset_is_pending(create_chain):
     declare_capacities(chain, dict.fromkeys(range(24), 100))
     while chain.state.assignments[-1].residual_start_epochs[1] == 1:
         sizes = chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes
-    assert sizes[0] == 100 > sizes[1] >= 90
-    assert chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes == sizes
+    assert sizes[0] == 100 > sizes[1] >= 80
+    assert chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes >= sizes
 
 
 def test_first_guess_above_the_ceiling_is_refused():

@@ -10,24 +10,26 @@ NETWORK_SECONDS = 10
 
 
 def run_pipeline(meter, depth, task_seconds, training_seconds, first_epoch=1, stall_seconds=0, apply_seconds=0.0):
-    """Return the declarations after 30 epochs. A stall is a failed view in every second epoch."""
+    """Return the declarations and the lateness after 30 epochs. A stall is a failed view in every second epoch."""
     times, attestation_time, overlap_count = [0.0] * depth, 0.0, max(1, depth - 1)
-    merged = SimpleNamespace(assignment=SimpleNamespace(task_seconds=task_seconds), commitments=(b"update",))
+    merged = SimpleNamespace(commitments=(b"update",))
     for epoch in range(first_epoch, first_epoch + 30):
         attestation_time = max(attestation_time, times[-depth]) + training_seconds
         end_time = max(attestation_time, times[-overlap_count]) + overlap_count * NETWORK_SECONDS
         has_failed_view = stall_seconds > 0 and epoch % 2 == 0
         times.append(max(end_time, times[-1] + NETWORK_SECONDS) + has_failed_view * stall_seconds)
-        meter.record_attestation(epoch, attestation_time)
+        assignment = SimpleNamespace(epoch=epoch, base_epoch=epoch - depth, task_seconds=task_seconds)
+        is_late = meter.record_attestation(assignment, attestation_time)
         meter.record_finalization(SimpleNamespace(epoch=epoch, recent=[merged]), times[-1], has_failed_view)
-    state = SimpleNamespace(controls=SimpleNamespace(task_seconds=task_seconds))
-    return meter.create_declarations(SimpleNamespace(state=state, timing=SimpleNamespace(apply_seconds=apply_seconds)))
+    state = SimpleNamespace(controls=SimpleNamespace(max_task_seconds=1000))
+    local = SimpleNamespace(state=state, timing=SimpleNamespace(apply_seconds=apply_seconds))
+    return meter.create_declarations(local), is_late
 
 
 @pytest.mark.parametrize("depth", [1, 2, 3])
 @pytest.mark.parametrize("training_seconds", [1, 10, 15, 600])
 def test_declared_duration_does_not_depend_on_the_training_time(depth, training_seconds):
-    (declaration,) = run_pipeline(TaskMeter(depth), depth, training_seconds, training_seconds)
+    (declaration,), _ = run_pipeline(TaskMeter(depth), depth, training_seconds, training_seconds)
     assert declaration.milliseconds == 1000 * NETWORK_SECONDS
 
 
@@ -35,17 +37,16 @@ def test_failed_views_do_not_lengthen_the_declared_duration():
     meter = TaskMeter(3)
     expected = run_pipeline(meter, 3, 10, 9)
     assert run_pipeline(meter, 3, 10, 9, first_epoch=100, stall_seconds=50) == expected
-    assert run_pipeline(TaskMeter(3), 3, 10, 9, stall_seconds=50) == ()
+    assert run_pipeline(TaskMeter(3), 3, 10, 9, stall_seconds=50) == ((), False)
 
 
 def test_task_outlasts_the_fixed_work_of_a_node():
-    (declaration,) = run_pipeline(TaskMeter(3), 3, 10, 9, apply_seconds=5)
+    (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, apply_seconds=5)
     assert declaration.milliseconds == 30_000
 
 
 @pytest.mark.parametrize(
     ("task_seconds", "training_seconds", "is_late"), [(10, 9, False), (10, 14, True), (2, 2, False), (60, 55, False)]
 )
-def test_group_is_late_only_if_it_lengthens_the_epochs_beyond_the_plan(task_seconds, training_seconds, is_late):
-    (declaration,) = run_pipeline(TaskMeter(3), 3, task_seconds, training_seconds)
-    assert declaration.is_late == is_late
+def test_group_is_late_only_if_its_tasks_take_longer_than_planned(task_seconds, training_seconds, is_late):
+    assert run_pipeline(TaskMeter(3), 3, task_seconds, training_seconds)[1] == is_late

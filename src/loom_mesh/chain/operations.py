@@ -27,6 +27,7 @@ from loom_mesh.chain.records import (
     Forgery,
     Join,
     Kind,
+    Lateness,
     LateProof,
     Operation,
     PaceDeclaration,
@@ -44,6 +45,7 @@ from loom_mesh.chain.result_proofs import add_attested_commitment, remove_proved
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
+from loom_mesh.chain.task_sizes import apply_lateness
 from loom_mesh.crypto.signatures import FailureCounter, SignatureScheme
 
 # A block's further operations of a kind are skipped unverified, which bounds the time to apply it.
@@ -62,6 +64,7 @@ MAX_OPERATION_COUNTS: dict[type[Operation], int] = {
     Steering: 1,
     PaceDeclaration: 1,
     TaskDeclaration: 1,
+    Lateness: 8,
 }
 
 
@@ -147,6 +150,10 @@ class StateEditor:
             case PaceDeclaration():
                 self._state = replace(self._state, pace_declarations=append_declaration(self._state, operation))
                 return True
+            case Lateness():
+                if feedback := apply_lateness(self._verifier, self._state, operation):
+                    self._state = replace(self._state, task_feedback=feedback)
+                return feedback is not None
             case TaskDeclaration():
                 return True  # Its effect depends on the whole block; see `advance_task_feedback`.
 

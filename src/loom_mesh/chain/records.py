@@ -79,6 +79,7 @@ class Kind(IntEnum):
     CREDIT = 6
     BODY = 7
     LEAVE = 8
+    LATENESS = 12
 
 
 class Topic(Record, frozen=True):
@@ -346,10 +347,17 @@ class PaceDeclaration(Record, frozen=True, tag=40):
 
 
 class TaskDeclaration(Record, frozen=True, tag=41):
-    """The measurements of the leader that selects the body; see `chain.task_sizes`."""
+    """The measurement of the leader that selects the body; see `chain.task_sizes`."""
 
     milliseconds: Annotated[int, Meta(ge=0, le=MAX_PACE_MILLISECONDS)]  # How long a task should last.
-    is_late: bool  # The leader's group delays the epochs.
+
+
+class Lateness(Record, frozen=True, tag=42):
+    """A threshold of a group's attesters state that its tasks up to `epoch` took longer than planned."""
+
+    epoch: Index
+    group: Index
+    aggregate: Aggregate
 
 
 Declaration: TypeAlias = PaceDeclaration | TaskDeclaration  # Unsigned, so only a body's author can add one.
@@ -364,6 +372,7 @@ Operation: TypeAlias = (
     | Verdict
     | Forgery
     | Steering
+    | Lateness
     | Declaration
 )
 Body: TypeAlias = tuple[Operation, ...]

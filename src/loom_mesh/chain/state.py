@@ -108,6 +108,7 @@ class TaskFeedback(Record, frozen=True):
     milliseconds: int = 0  # The task duration; 0 before the first declaration.
     era_start_epoch: int = 0
     percents: dict[int, int] = msgspec.field(default_factory=dict)  # By group of that era, if below 100.
+    lateness_epochs: dict[int, int] = msgspec.field(default_factory=dict)  # By group, the first that can be late again.
 
 
 class Roster(NamedTuple):

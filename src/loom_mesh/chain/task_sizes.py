@@ -2,20 +2,21 @@
 
     size = task duration * declared speed of the group's pacing member * the group's correction
 
-The duration is `task_seconds`, or follows the leaders' `TaskDeclaration`s under `max_task_seconds`. The correction
-falls when the group is omitted or late. One block changes either by a few percent at most, and honest leaders undo a
-false declaration. See journal/task-sizes.md.
+The duration is `task_seconds`, or follows the leaders' `TaskDeclaration`s under `max_task_seconds`. One block
+changes it by a few percent at most, so honest leaders undo a false declaration. The correction falls when the group is
+omitted or attests its own `Lateness`, and recovers slowly. See journal/task-sizes.md.
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan
-from loom_mesh.chain.records import BlockContent, TaskDeclaration
-from loom_mesh.chain.state import ChainState, Era, TaskFeedback
+from loom_mesh.chain.records import BlockContent, Certificate, Kind, Lateness, TaskDeclaration, Topic
+from loom_mesh.chain.signing import Verifier
+from loom_mesh.chain.state import Assignment, ChainState, Era, TaskFeedback
 
 # Of a group, the share that keeps up besides the threshold. A slower member loses the private state, so it cannot
 # replace one that crashes or withholds its signature.
@@ -23,7 +24,9 @@ RESERVE_SHARE = 1 / 8
 MAX_TASK_SIZE_RATIO = 8  # Between a task size that follows the members' speeds and the configured one.
 MAX_DURATION_STEP = 1.05
 MIN_MILLISECONDS = 20  # From there, a step survives the rounding.
-MIN_PERCENT, LATE_PERCENT, OMITTED_PERCENT, ON_TIME_PERCENT = 50, -6, -2, 3  # The lowest correction, and its steps.
+MIN_PERCENT, LATE_PERCENT, OMITTED_PERCENT = 50, -8, -4  # The lowest correction, and its steps.
+RECOVERY_EPOCHS = 5  # Per percent. A group that has lost members stays slow, and each new lateness delays the mesh.
+LATENESS_SAMPLE_COUNT = 3
 
 APPLY_SECONDS_PER_PARAMETER = 2 / 1.3e9  # Of a delta, on 8 cores. A task's sketch takes about as long.
 MIN_TASK_APPLY_RATIO = 6  # Three times a node's fixed work per epoch.
@@ -68,11 +71,11 @@ def list_task_sizes(state: ChainState, era: Era, start_epochs: Sequence[int], co
 
     A node that has declared no speed is assumed to suit the configured size.
     """
-    controls, feedback, seconds = state.controls, state.task_feedback, get_task_seconds(state)
+    controls, seconds = state.controls, get_task_seconds(state)
     if not seconds:
         return (controls.sequence_count,) * era.group_count
     configured_count, registry = controls.sequence_count * seconds / controls.task_seconds, set(state.registry)
-    percents = feedback.percents if feedback.era_start_epoch == era.start_epoch else {}
+    percents = _get_era_feedback(state, era).percents
 
     def compute_capacity(node_id: int) -> float:
         speed = state.accounts[node_id].profile.tokens_per_second
@@ -95,25 +98,61 @@ def list_task_sizes(state: ChainState, era: Era, start_epochs: Sequence[int], co
     return tuple(map(select_size, range(era.group_count)))
 
 
+def _get_era_feedback(state: ChainState, era: Era) -> TaskFeedback:
+    """A new era has no corrections."""
+    feedback = state.task_feedback
+    return (
+        feedback
+        if feedback.era_start_epoch == era.start_epoch
+        else TaskFeedback(feedback.milliseconds, era.start_epoch)
+    )
+
+
+def _correct_percents(feedback: TaskFeedback, steps: Mapping[int, int]) -> TaskFeedback:
+    percents = feedback.percents | {group: feedback.percents.get(group, 100) + step for group, step in steps.items()}
+    return replace(feedback, percents={group: max(MIN_PERCENT, item) for group, item in percents.items() if item < 100})
+
+
+def get_lateness_topic(assignment: Assignment, group: int) -> Topic:
+    return Topic(Kind.LATENESS, assignment.epoch, 0, group)
+
+
+def is_lateness_due(state: ChainState, assignment: Assignment, group: int) -> bool:
+    """Return whether the group's tasks up to that of `assignment` have had the size that its last lateness gave."""
+    era = state.assignments[-1].era
+    return (
+        assignment.task_seconds > 0
+        and assignment.era.start_epoch == era.start_epoch
+        and assignment.epoch >= _get_era_feedback(state, era).lateness_epochs.get(group, 0)
+    )
+
+
+def apply_lateness(verifier: Verifier, state: ChainState, lateness: Lateness) -> TaskFeedback | None:
+    """Return None if `lateness` is invalid or outdated."""
+    assignment, group = state.find_assignment(lateness.epoch), lateness.group
+    if not (assignment and group < assignment.era.group_count and is_lateness_due(state, assignment, group)):
+        return None
+    certificate = Certificate(get_lateness_topic(assignment, group), assignment.task_id, lateness.aggregate)
+    if not verifier.verify_certificate(certificate, assignment.era.get_attesters(group), assignment.era.threshold):
+        return None
+    feedback = _correct_percents(_get_era_feedback(state, assignment.era), {group: LATE_PERCENT})
+    due_epoch = state.assignments[-1].epoch + LATENESS_SAMPLE_COUNT // 2 + 1  # Most samples then have the new size.
+    return replace(feedback, lateness_epochs=feedback.lateness_epochs | {group: due_epoch})
+
+
 def advance_task_feedback(state: ChainState, content: BlockContent, merged_groups: Collection[int]) -> TaskFeedback:
-    """`state.assignments[0]` is that of the block. Only the leader of view 0 can declare, and only for its group."""
-    assignment, feedback, era = state.assignments[0], state.task_feedback, state.assignments[-1].era
+    """`state.assignments[0]` is that of the block. Only the leader of view 0 can declare a duration."""
     if not (seconds := get_task_seconds(state)) or not merged_groups:
-        return feedback
-    milliseconds, steps = feedback.milliseconds, {}
+        return state.task_feedback
+    assignment, latest, max_seconds = state.assignments[0], state.assignments[-1], state.controls.max_task_seconds
+    feedback = _get_era_feedback(state, latest.era)
     declaration = next((item for item in content.body if isinstance(item, TaskDeclaration)), None)
-    if declaration and content.block.view == 0:
-        if state.controls.max_task_seconds:
-            seconds = min(
-                max(declaration.milliseconds / 1000, seconds / MAX_DURATION_STEP), seconds * MAX_DURATION_STEP
-            )
-            milliseconds = max(MIN_MILLISECONDS, round(1000 * min(seconds, state.controls.max_task_seconds)))
-        if (group := assignment.find_group(assignment.leader)) is not None:
-            steps[group] = LATE_PERCENT if declaration.is_late else ON_TIME_PERCENT
-    for group, start_epoch in enumerate(state.assignments[-1].residual_start_epochs):
+    if declaration and content.block.view == 0 and max_seconds:
+        declared_seconds = max(declaration.milliseconds / 1000, seconds / MAX_DURATION_STEP)
+        seconds = min(declared_seconds, seconds * MAX_DURATION_STEP, max_seconds)
+        feedback = replace(feedback, milliseconds=max(MIN_MILLISECONDS, round(1000 * seconds)))
+    steps = dict.fromkeys(feedback.percents, int(assignment.epoch % RECOVERY_EPOCHS == 0))
+    for group, start_epoch in enumerate(latest.residual_start_epochs):
         if group not in merged_groups and start_epoch <= assignment.epoch:  # A pending reset explains an omission.
-            steps[group] = min(OMITTED_PERCENT, steps.get(group, 0))
-    percents = dict(feedback.percents) if feedback.era_start_epoch == era.start_epoch else {}
-    if assignment.era.start_epoch == era.start_epoch:
-        percents |= {group: max(MIN_PERCENT, percents.get(group, 100) + step) for group, step in steps.items()}
-    return TaskFeedback(milliseconds, era.start_epoch, {group: item for group, item in percents.items() if item < 100})
+            steps[group] = OMITTED_PERCENT
+    return _correct_percents(feedback, steps)

@@ -1,71 +1,63 @@
-"""Measures what this node declares as a leader: how long a task should last, and whether its group is too slow.
+"""Measures how long a task should last, and whether this node's group is too slow. See `chain.task_sizes`.
 
 The time from a group's attestation to the block excludes the group's training, so a longer task does not lengthen it.
-It includes the wait for a slower group, whose own leaders report that. See `chain.task_sizes`.
+It includes the wait for a slower group, until that group's lateness has shrunk its task.
 """
 
 import math
 import statistics
 from collections import deque
-from typing import NamedTuple
 
 from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, TaskDeclaration
-from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.task_sizes import MIN_TASK_APPLY_RATIO
+from loom_mesh.chain.state import Assignment, ChainState
+from loom_mesh.chain.task_sizes import LATENESS_SAMPLE_COUNT, MIN_TASK_APPLY_RATIO
 from loom_mesh.overlay.local_state import LocalState
 
 SAMPLE_COUNT = 6
 MIN_SAMPLE_COUNT = 3
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
-MAX_TASK_DURATION, MAX_LATENESS = 1.02, 1 / 3  # In planned task durations.
-
-
-class _Sample(NamedTuple):
-    """The last two fields are in planned task durations."""
-
-    network_seconds: float  # Per epoch.
-    task_duration: float  # Of the group, from its previous attestation or its base.
-    lateness: float  # Of the group's attestation, against a task that starts when its base is final.
+# In planned task durations: the group's time per task, and that from the base to the attestation.
+MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.3
 
 
 class TaskMeter:
     def __init__(self, pipeline_depth: int) -> None:
         self._depth = pipeline_depth
         self._attestation_times: dict[int, float] = {}
-        self._finalization_times: dict[int, float] = {}  # Of consecutive healthy epochs.
-        self._samples: deque[_Sample] = deque(maxlen=SAMPLE_COUNT)
+        self._finalization_times: dict[int, float] = {}
+        self._healthy_count = 0  # Of the latest consecutive blocks.
+        self._network_seconds: deque[float] = deque(maxlen=SAMPLE_COUNT)  # Per epoch.
+        self._task_durations: deque[float] = deque(maxlen=LATENESS_SAMPLE_COUNT)
 
-    def record_attestation(self, epoch: int, time: float) -> None:
-        """This node's group has attested its task."""
-        self._attestation_times[epoch] = time
+    def record_attestation(self, assignment: Assignment, time: float) -> bool:
+        """Return whether this node's group takes longer than planned, by more than the pipeline hides."""
+        self._attestation_times[assignment.epoch] = time
+        base_time, task_seconds = self._finalization_times.get(assignment.base_epoch), assignment.task_seconds
+        if base_time is None or not task_seconds:
+            return False
+        start_time = max(base_time, self._attestation_times.get(assignment.epoch - 1, base_time))
+        self._task_durations.append((time - start_time) / task_seconds)
+        return (
+            len(self._task_durations) == LATENESS_SAMPLE_COUNT
+            and statistics.median(self._task_durations) > MAX_TASK_DURATION
+            and time - base_time > MAX_ATTESTATION_DELAY * task_seconds
+        )
 
     def record_finalization(self, state: ChainState, time: float, has_failed_view: bool) -> None:
         epoch, times = state.epoch, self._finalization_times
-        previous_time, attestation_time = (self._attestation_times.get(key, math.inf) for key in (epoch - 1, epoch))
+        commitments = state.recent[-1].commitments if state.recent else (None,)
+        is_healthy = not has_failed_view and commitments.count(None) <= MAX_OMITTED_SHARE * len(commitments)
+        self._healthy_count = self._healthy_count + 1 if is_healthy and epoch - 1 in times else 0
+        if self._healthy_count >= self._depth and epoch in self._attestation_times:
+            overlap_count = max(1, self._depth - 1)  # A sketch leaves about this many blocks before its own.
+            start_time = max(self._attestation_times[epoch], times[epoch - overlap_count])
+            self._network_seconds.append((time - start_time) / overlap_count)
         self._attestation_times = {key: item for key, item in self._attestation_times.items() if key >= epoch}
-        if not state.recent:
-            return
-        assignment, commitments = state.recent[-1].assignment, state.recent[-1].commitments
-        if has_failed_view or commitments.count(None) > MAX_OMITTED_SHARE * len(commitments) or epoch - 1 not in times:
-            times.clear()
-        times[epoch], base_time = time, times.pop(epoch - self._depth, None)
-        if base_time is None or attestation_time > time or not (task_seconds := assignment.task_seconds):
-            return
-        overlap_count = max(1, self._depth - 1)  # A sketch leaves at most this many blocks before its own.
-        start_time = max(attestation_time, times.get(epoch - overlap_count, base_time))
-        self._samples.append(
-            _Sample(
-                network_seconds=(time - start_time) / overlap_count,
-                task_duration=(attestation_time - max(previous_time, base_time)) / task_seconds,
-                lateness=(attestation_time - base_time) / task_seconds - 1,
-            )
-        )
+        self._finalization_times = {key: item for key, item in times.items() if key > epoch - self._depth}
+        self._finalization_times[epoch] = time
 
     def create_declarations(self, local: LocalState) -> tuple[TaskDeclaration, ...]:
-        """A group is late if its tasks take longer than planned, and the pipeline no longer hides that."""
-        if len(self._samples) < MIN_SAMPLE_COUNT or not local.state.controls.task_seconds:
+        if len(self._network_seconds) < MIN_SAMPLE_COUNT or not local.state.controls.max_task_seconds:
             return ()
-        network_seconds, task_duration, lateness = map(statistics.median, zip(*self._samples, strict=True))
-        milliseconds = math.ceil(1000 * max(network_seconds, MIN_TASK_APPLY_RATIO * local.timing.apply_seconds))
-        is_late = task_duration > MAX_TASK_DURATION and lateness > MAX_LATENESS
-        return (TaskDeclaration(min(milliseconds, MAX_PACE_MILLISECONDS), is_late),)
+        seconds = max(statistics.median(self._network_seconds), MIN_TASK_APPLY_RATIO * local.timing.apply_seconds)
+        return (TaskDeclaration(min(math.ceil(1000 * seconds), MAX_PACE_MILLISECONDS)),)

@@ -81,6 +81,13 @@ class ResultVote(Record, frozen=True, tag=3):
     is_retry: bool = False
 
 
+class LatenessVote(Record, frozen=True, tag=112):
+    """A member's signature for the `Lateness` of its group."""
+
+    epoch: Index
+    signature: Signature
+
+
 class Submission(Record, frozen=True, tag=8):
     operation: Operation
 
@@ -278,7 +285,7 @@ class RetiredRunMessage(Record, frozen=True, tag=85):
     message: HistoryMessage | PieceMessage
 
 
-MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | AdmissionRefusal
+MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | LatenessVote | AdmissionRefusal
 BroadcastMessage: TypeAlias = Certificate | Proposal | BlockTemplate
 ConsensusMessage: TypeAlias = (
     BroadcastMessage

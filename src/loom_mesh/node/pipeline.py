@@ -51,7 +51,7 @@ class Pipeline:
             self._exchange.submit_update(task.epoch, task.group, task.update)
 
     def _record_attestation(self, effect: TaskAttested) -> None:
-        self._membership.task_meter.record_attestation(effect.epoch, self._services.outbox.time())
+        self._membership.record_attestation(effect.assignment, effect.collectors)
 
     def _submit_operations(self) -> None:
         services = self._services

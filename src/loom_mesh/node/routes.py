@@ -22,6 +22,7 @@ from loom_mesh.network.messages import (
     HistoryMessage,
     InvitationQuery,
     InvitationReport,
+    LatenessVote,
     LateProofReport,
     LeaveRequest,
     LossQuery,
@@ -204,7 +205,7 @@ def _add_membership_routes(
         late_credit.handle_refusal(peer)
 
     membership = create_receiver(senders.match_submitter, handle_membership_message)
-    router.add_route(Submission | LeaveRequest | Claim, MEMBERSHIP, membership)
+    router.add_route(Submission | LeaveRequest | Claim | LatenessVote, MEMBERSHIP, membership)
     router.add_route(TicketProof, None, create_receiver(senders.match_any, services.tickets.handle_proof))
     router.add_route(AdmissionRefusal, None, create_receiver(senders.match_contact, handle_refusal), membership)
     router.add_route(InvitationQuery, None, create_receiver(senders.match_any, services.tickets.handle_query))

@@ -149,6 +149,22 @@ def test_uneven_links_with_joiners_keep_progress_on_another_seed(uneven_link_rep
     assert uneven_link_report["has_progress"]
 
 
+@pytest.mark.slow
+def test_slow_group_gets_smaller_tasks_and_lengthens_neither_epochs_nor_other_tasks():
+    """The slowdown is too small for a new declaration of speed."""
+    scenario = replace(parse_scenario(), cpu=CpuConfig(tokens_per_second=1000), node_count=12, duration_epochs=70)
+    mesh = replace(scenario.mesh, group_count=12, max_hostile_fraction=0)
+    simulation = Simulation(convert_scenario(replace(scenario, mesh=mesh)))
+    assert simulation.run_to_epoch(25)
+    first = simulation.monitor.latest_state.assignments[-1]
+    simulation.hosts[first.era.groups[0][0]].job_duration_factor = 1.3
+    assert simulation.run_to_epoch(65)
+    last = simulation.monitor.latest_state.assignments[-1]
+    slow_size, *sizes = last.settings.task_sizes
+    assert last.task_seconds < 1.25 * first.task_seconds
+    assert 0.6 < slow_size / max(sizes) < 0.85 < min(sizes) / max(sizes)
+
+
 def test_report_compares_the_merged_tokens_with_the_roofline_of_the_processors():
     simulation = create_simulation()
     assert simulation.run_to_epoch(10)
