@@ -67,7 +67,6 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
   a request for old weights can wait for over 60 s without status 429.
 - A member that awaits its history does not declare that on the chain.
 - Auditors of runs do not fetch entries or bases that they lack. This was not measured under churn.
-- A merged part's header can exceed `PART_HEADER_BYTES` by 8 bytes. Correcting that changes every plan with gossip rounds.
 - `test_leases_cover_every_scheduled_part_across_eras[3]` failed under another run id, and a catch-up once stood still for eleven epochs in
   `test_node_without_deltas_for_twelve_epochs...`. Neither was traced.
 - The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.

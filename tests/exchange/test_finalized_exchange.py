@@ -11,5 +11,5 @@ def test_exchange_of_a_finalized_epoch_ignores_later_blocks_with_fewer_groups():
         simulation.request_leave(host)
     core = simulation.hosts[0].process.core
     assert simulation.run_until(lambda: len(core.tip.state.recent[-1].commitments) == 1)
-    exchange._attested_mask, exchange._announced_outputs = 0b01, set()
-    assert exchange.estimate_idle_seconds() > 0
+    exchange.deadlines.attested_mask, exchange.deadlines.announced_outputs = 0b01, set()
+    assert exchange.deadlines.estimate_idle_seconds() > 0

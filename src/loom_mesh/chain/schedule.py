@@ -26,6 +26,7 @@ ROOT_COUNT = 4
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
 MIN_USUAL_COLLECTOR_COUNT = 4
+ROTATION_EPOCHS = 16  # Of a role's collectors, so that two hostile ones cannot hide false results for an era.
 INPUT_RELAY_COUNT = 2
 
 
@@ -59,6 +60,7 @@ class TrafficSchedule:
         self._era, self._plan, self._topology = era, era.exchange, era.exchange.topology
         self._role_groups = (*range(era.group_count), *mergers)
         self._links = dict(zip(itertools.chain(*era.groups), era.links, strict=True))
+        self._group_indices = {node: group for group, members in enumerate(era.groups) for node in members}
         self._nodes = shuffle_nodes(list(self._links), "schedule", era.seed)
         self._output_trees: dict[int, Tree] = {}
         self._attestation_trees: dict[int, Tree] = {}
@@ -69,6 +71,9 @@ class TrafficSchedule:
 
     def list_roles(self, group: int | None) -> list[int]:
         return [role for role, other in enumerate(self._role_groups) if other == group]
+
+    def is_merger(self, node_id: int) -> bool:
+        return len(self._list_own_roles(node_id)) > 1
 
     def list_collectors(self, role: int) -> list[int]:
         """Return the nodes that aggregate the votes of `role`. They are drawn without weights."""
@@ -84,6 +89,28 @@ class TrafficSchedule:
             len(self._hubs),
             max(MIN_USUAL_COLLECTOR_COUNT, len(self._hubs) // self._topology.role_count),
         )
+
+    def list_usual_ranks(self, epoch: int) -> list[int]:
+        """Return the indices of the two collectors of a role that get all its votes. One changes at a time."""
+        step = (epoch - self._era.start_epoch) // ROTATION_EPOCHS
+        return [(step + offset) % self.usual_collector_count for offset in range(2)]
+
+    def get_rotation_epoch(self, epoch: int) -> int:
+        """Return the first epoch after `epoch` that has other usual collectors."""
+        return epoch + ROTATION_EPOCHS - (epoch - self._era.start_epoch) % ROTATION_EPOCHS
+
+    def list_usual_collectors(self, node_id: int, epoch: int) -> list[int]:
+        """Return the collectors that `node_id` votes to, or receives attestations from, while none fails."""
+        ranks = self.list_usual_ranks(epoch)
+        return [self.list_collectors(role)[rank] for role in self._list_own_roles(node_id) for rank in ranks]
+
+    def list_neighbors(self, node_id: int) -> list[int]:
+        """Return the parents and the children of `node_id`."""
+        trees = list(map(self.get_output_tree, self._list_own_outputs(node_id)))
+        trees += [self.get_attestation_tree(role) for role in self._list_own_roles(node_id)[:1]]
+        parents = [tree.parents[node_id] for tree in trees if node_id in tree.parents]
+        branches = (tree for tree in trees if tree.child_counts[node_id])
+        return parents + [child for tree in branches for child, parent in tree.parents.items() if parent == node_id]
 
     def count_vote_bytes(self, node_id: int) -> int:
         """Return what `node_id` receives in an epoch in which it collects for all its usual roles."""
@@ -136,15 +163,8 @@ class TrafficSchedule:
         return self._relayed_outputs[node_id]
 
     def count_traffic(self, node_id: int) -> NodeTraffic:
-        topology = self._topology
-        roles = self.list_roles(next((index for index, group in enumerate(self._era.groups) if node_id in group), None))
-        outputs = set(topology.delta_outputs).union(
-            self.list_relayed_outputs(node_id),
-            *map(topology.list_outputs, roles),
-            *map(topology.list_inputs, roles[1:]),
-        )
         outbound_bytes = inbound_bytes = 0
-        for output in outputs:
+        for output in self._list_own_outputs(node_id):
             tree, part_bytes = self.get_output_tree(output), self.get_part_bytes(output)
             outbound_bytes += part_bytes * tree.child_counts[node_id]
             inbound_bytes += part_bytes * (node_id in tree.parents)
@@ -165,6 +185,15 @@ class TrafficSchedule:
         public_nodes = [node for node in self._nodes if self._is_public(node)]
         fast_nodes = list(filter(self._can_relay, public_nodes))
         return fast_nodes if len(fast_nodes) >= COLLECTOR_COUNT else public_nodes or list(self._nodes)
+
+    def _list_own_roles(self, node_id: int) -> list[int]:
+        return self.list_roles(self._group_indices.get(node_id))
+
+    def _list_own_outputs(self, node_id: int) -> list[int]:
+        """Return the outputs whose trees contain `node_id`."""
+        topology, roles = self._topology, self._list_own_roles(node_id)
+        outputs = itertools.chain(*map(topology.list_outputs, roles), *map(topology.list_inputs, roles[1:]))
+        return sorted({*topology.delta_outputs, *self.list_relayed_outputs(node_id), *outputs})
 
     def _list_members(self, role: int) -> tuple[int, ...]:
         return self._era.groups[self._role_groups[role]]

@@ -3,6 +3,7 @@
 A stream has one chunk per epoch: the body, a role's attestation or one of its outputs.
 """
 
+import functools
 import itertools
 import math
 import random
@@ -12,10 +13,11 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from loom_mesh.chain.planner import BODY_COPY_COUNT
+from loom_mesh.chain.planner import BODY_COPY_COUNT, DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
+from loom_mesh.chain.state import Era
 from loom_mesh.network.budget import Quota, TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
@@ -34,6 +36,7 @@ CLIENTS_PER_SOURCE = 5
 TASK_SAMPLE_COUNT = 5
 MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
 MIN_WAIT_TASKS = 1.5  # For a group that still trains.
+OVERDUE_EPOCH_FACTOR = 1.25
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -62,6 +65,11 @@ def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
         return None
 
 
+@functools.lru_cache(maxsize=2**14)
+def _sample_indices(node_id: int, count: int) -> list[int]:
+    return random.Random(node_id).sample(range(count), min(count, BACKUP_SAMPLE_SIZE))
+
+
 class Route(NamedTuple):
     """How one chunk travels."""
 
@@ -79,6 +87,7 @@ class Channel:
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
         self.server.get_push_account = self._get_account
+        self.resolver.may_speculate = self._may_speculate
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
@@ -92,7 +101,7 @@ class Channel:
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
-        self.collector_ranks: dict[int, int] = {}  # By role: the collector of its latest attestation.
+        self.collector_ranks: dict[int, int] = {}  # By role: the latest attestation's collector, if it is no usual one.
         self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
 
     @property
@@ -127,6 +136,10 @@ class Channel:
     def set_quota(self, quota: Quota) -> None:
         self._quota = quota
         self._transport.budget.set_quota(TrafficAccount.EXCHANGE, *quota)
+
+    def is_in_window(self, epoch: int) -> bool:
+        """Return whether the current traffic window has budgeted the delta of `epoch`."""
+        return epoch <= self.local.state.epoch + DELTAS_PER_WINDOW
 
     def has_room(self, byte_count: int) -> bool:
         window_bytes = self._transport.budget.count_window_bytes() + byte_count
@@ -218,7 +231,7 @@ class Channel:
         )
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
-        """Accept a scheduled child, a leader, or any other node while all leases stay below `max_upload_bytes`."""
+        """Accept a scheduled child, or any other node while all leases stay below `max_upload_bytes`."""
         stream, state = lease.key.stream, self.local.state
         if (route := self._routes.get(stream)) is None:
             return
@@ -227,7 +240,6 @@ class Channel:
         relay_factor = state.assignments[-1].era.exchange.relay_factor
         if (
             route.tree.parents.get(sender) == self.node_id
-            or (lease.length == 1 and sender == self._find_leader(lease.key.index))
             or sender in subscribers
             or (
                 self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
@@ -254,14 +266,24 @@ class Channel:
 
     def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
         """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
-        state, sample = self.local.state, random.Random(self.node_id).sample(nodes, min(len(nodes), BACKUP_SAMPLE_SIZE))
+        state = self.local.state
+        ranks: dict[int, tuple[bool, ...]] = {}
+        best_count = 0
+        for node in filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes)))):
+            if best_count >= count:
+                break
+            has_failed = (
+                node in state.missed_heartbeats or node in state.removal_epochs or self.resolver.has_failed(node)
+            )
+            # Public nodes have the least traffic to spare.
+            ranks[node] = has_failed, self._is_slow(node), is_public(state.accounts[node].profile.reachability)
+            best_count += not any(ranks[node])
+        return sorted(ranks, key=ranks.__getitem__)[:count]
 
-        def rank_peer(node: int) -> tuple[bool, ...]:
-            """Public nodes have the least traffic to spare."""
-            has_failed = node in state.missed_heartbeats or node not in state.registry or self.resolver.has_failed(node)
-            return has_failed, self._is_slow(node), is_public(state.accounts[node].profile.reachability)
-
-        return sorted(filter(self._can_reach, sample), key=rank_peer)[:count]
+    def list_group_backups(self, era: Era) -> list[int]:
+        """Return the members of this node's group that repair the inputs of its merges."""
+        members = next((group for group in era.groups if self.node_id in group), ())
+        return self.select_peers(sorted(members), BACKUP_COUNT)
 
     def _is_slow(self, node_id: int) -> bool:
         rate = self.local.state.accounts[node_id].profile.uplink_bytes_per_second
@@ -290,6 +312,11 @@ class Channel:
         reachable = sorted((node for node in holders if node is not None and self._can_reach(node)), key=self._is_slow)
         others = [node for node in reachable if node not in children or node in route.tree.sources]
         return others if len(set(others)) >= BACKUP_COUNT else reachable
+
+    def _may_speculate(self, node_id: int) -> bool:
+        """A query for a chunk that may not exist opens a path only in an overdue epoch."""
+        elapsed_seconds = self.outbox.time() - self.finalization_time
+        return self._is_connected(node_id) or elapsed_seconds > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
 
     def _is_among_first(self, route: Route, count: int) -> bool:
         """If all nodes asked the few sources of a missing chunk, the new paths alone would exceed their cap."""
@@ -322,13 +349,18 @@ class Channel:
         )
 
     def _get_priority(self, key: ChunkKey) -> Priority:
-        """The oldest epoch goes first."""
+        """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch."""
         lead = 0 if key.stream == BODY_STREAM else max(0, key.index - self.local.state.epoch)
+        lead -= lead > 1 and key.stream >= self._get_first_merged_stream()
         return (
             Priority.CONTROL
             if is_attestation_stream(key.stream)
             else Priority(min(Priority.URGENT + lead, Priority.PREFETCH))
         )
+
+    def _get_first_merged_stream(self) -> int:
+        topology = self.local.state.assignments[-1].era.exchange.topology
+        return get_output_stream(topology.group_count * topology.slice_count)
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
         is_later = key.index > self.local.state.epoch + 1
@@ -345,8 +377,7 @@ class Channel:
                 return own_bytes + self.repair_bytes // 2
             return own_bytes + self.repair_bytes + self.count_later_inbound_bytes()
         topology = self.local.state.assignments[-1].era.exchange.topology
-        first_stream = get_output_stream(topology.group_count * topology.slice_count)
-        if first_stream <= key.stream < get_output_stream(topology.delta_outputs[0]):
+        if self._get_first_merged_stream() <= key.stream < get_output_stream(topology.delta_outputs[0]):
             return own_bytes + self.repair_bytes  # A member sends about one copy of a partial average.
         own_bytes += sum(
             route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))

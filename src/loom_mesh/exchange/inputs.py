@@ -1,42 +1,38 @@
-"""Decides when missing inputs of a merge, or missing parts of the delta, are requested and when the wait ends.
+"""Requests the overdue inputs of a merge, or parts of the delta, and ends the wait for them at their deadline.
 
-The outputs of one stage appear at about the same time, so the parts that have arrived date the others. A deadline
-depends only on events and durations that all members of a group observe alike. See journal/exchange-deadlines.md.
+The outputs of one stage appear at about the same time, so the parts that have arrived date the others.
 """
 
 import functools
 import math
 import statistics
-from collections.abc import Callable, Set
+from collections.abc import Callable
 
 from loom_mesh.exchange.channel import Channel, Route
+from loom_mesh.exchange.deadlines import Deadlines
 from loom_mesh.overlay.timers import Timers
 
-UNLIKELY_WAIT_SHARE = 0.4
+CUTOFF_SHARE = 0.35  # Of a stage's transfer time: until the leader has the first part of a sketch.
 
 
 class InputSet:
     def __init__(
         self,
         channel: Channel,
-        routes: dict[int, Route],
-        list_unlikely_outputs: Callable[[], Set[int]],
-        estimate_transfer_seconds: Callable[[], float],
-        estimate_task_seconds: Callable[[], float],
-        get_stage_start_time: Callable[[], float],
+        deadlines: Deadlines,
+        outputs: range,
+        get_route: Callable[[int], Route],
         request_output: Callable[[int], None],
         on_due: Callable[[], None],
     ) -> None:
-        """`routes` is by output. `on_due` is called once, when all have arrived or the deadline has passed.
+        """`on_due` is called once, when all `outputs` have arrived or the deadline has passed.
 
-        Unlikely outputs get a shorter wait, and are requested only on evidence that they exist. The wait for tasks
-        counts from `get_stage_start_time` at the latest.
+        Unlikely outputs get a shorter wait, and are requested only on evidence that they exist.
         """
-        self._channel, self._missing, self._outputs = channel, dict(routes), routes.keys()
-        self._list_unlikely_outputs, self._unlikely_outputs = list_unlikely_outputs, list_unlikely_outputs()
-        self._estimate_transfer_seconds, self._estimate_task_seconds = estimate_transfer_seconds, estimate_task_seconds
-        self._get_stage_start_time, self._request_output, self._on_due = get_stage_start_time, request_output, on_due
-        self._epoch = next(iter(routes.values())).key.index
+        self._channel, self._deadlines, self._outputs = channel, deadlines, outputs
+        self._request_output, self._on_due = request_output, on_due
+        self._missing = {output: get_route(output) for output in outputs}
+        self._unlikely_outputs = deadlines.list_unlikely_outputs(outputs)
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
         self._start_time = self._progress_time = self._half_time = math.inf
@@ -56,7 +52,7 @@ class InputSet:
         channel, now = self._channel, self._channel.outbox.time()
         self._timers.cancel(output)
         self._source_times.append(now - channel.estimate_arrival_seconds(route))
-        if 2 * len(self._source_times) >= len(self._outputs - self._unlikely_outputs):
+        if 2 * len(self._source_times) >= len(self._outputs) - len(self._unlikely_outputs):
             self._half_time = min(self._half_time, now)
             for other in self._missing.keys() - self._unlikely_outputs:
                 self.expect_output(other, statistics.median_high(self._source_times))
@@ -82,33 +78,38 @@ class InputSet:
         self._progress_time = now = self._channel.outbox.time()
         if now < self._start_time:
             self._start_time = now
+            spread_seconds = (self._deadlines.estimate_stage_seconds(self._outputs) + self._channel.task_seconds) / 3
             for output in self._missing.keys() - self._unlikely_outputs:
-                self.expect_output(output, now + (self._estimate_transfer_seconds() + self._channel.task_seconds) / 3)
+                self.expect_output(output, now + spread_seconds)
         self._update_deadline()
 
     def resume_transfers(self) -> None:
         """The previous epoch is final, so senders can afford what they have deferred."""
-        self._unlikely_outputs = self._list_unlikely_outputs()
         if self._start_time < math.inf:
             for output in self._missing.keys() - self._unlikely_outputs:  # The window may have had no room.
                 self.expect_output(output, min(self._channel.outbox.time(), self._half_time))
-            self._update_deadline()
         for route in self._missing.values():
             self._channel.resolver.reset_backoff(route.key.stream)
 
+    def update_estimates(self) -> None:
+        """Call after each block."""
+        self._unlikely_outputs = self._deadlines.list_unlikely_outputs(self._outputs)
+        if self._start_time < math.inf:
+            self._update_deadline()
+
+    def is_closing(self) -> bool:
+        """Return whether the wait for a late minority ends before an output that appears now would arrive."""
+        if self._start_time == math.inf or not self._deadlines.is_late_minority(self._outputs, self._missing):
+            return False
+        transfer_seconds = CUTOFF_SHARE * self._deadlines.estimate_transfer_seconds()
+        return self.is_due or self._compute_deadline() < self._channel.outbox.time() + transfer_seconds
+
     def _compute_deadline(self) -> float:
-        channel, task_seconds = self._channel, self._estimate_task_seconds()
-        transfer_seconds = self._estimate_transfer_seconds()
         if not self._missing:
             return self._progress_time
         if self._missing.keys() <= self._unlikely_outputs:
-            return self._progress_time + max(task_seconds, UNLIKELY_WAIT_SHARE * transfer_seconds)
-        if self._epoch > channel.local.state.epoch + 1:  # Senders may have deferred the input.
-            return math.inf
-        return max(
-            max(min(self._start_time, self._get_stage_start_time()), channel.finalization_time) + task_seconds,
-            max(self._progress_time, channel.finalization_time) + transfer_seconds,
-        )
+            return self._deadlines.compute_unlikely_deadline(self._outputs, self._progress_time)
+        return self._deadlines.compute_deadline(self._outputs, self._missing, self._start_time, self._progress_time)
 
     def _update_deadline(self) -> None:
         self._timers.cancel("deadline")

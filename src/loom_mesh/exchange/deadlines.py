@@ -1,0 +1,148 @@
+"""Decides how long one epoch waits for the outputs of a stage. See journal/exchange-deadlines.md.
+
+A deadline depends only on events and durations that all members of a group observe alike. A group with a fixed task
+size can only be awaited. One whose tasks are sized gets a smaller task after an omission, so a minority of such groups
+is awaited only while that costs the others less than the omission.
+"""
+
+import math
+from collections.abc import Collection
+
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment
+from loom_mesh.exchange.channel import MIN_WAIT_TASKS, Channel
+
+MIN_PROMPT_OMISSION_GROUP_COUNT = 8  # With fewer groups, one that a block has omitted is awaited once more.
+TASKS_PER_PENDING_SHARE = 3  # Waiting pays in proportion to the updates that are at stake.
+STAGE_WAIT_HOPS = 12  # For a vote timeout and a round of queries.
+UNLIKELY_WAIT_SHARE = 0.4  # Of a stage's transfer time.
+USUAL_TRANSFER_SHARE = 0.6  # Of the same: the time without repairs.
+PLANNED_EPOCH_TASKS = 1.1  # A group is on time if the epoch lasts at most this many planned task durations.
+MAX_PLAN_ERROR = 1.5  # Beyond this factor, the measured task duration replaces the planned one.
+MIN_GRACE_HOPS = 4  # Nodes finalize a block at different times.
+MAX_EARLY_MISSING_SHARE = 1 / 4
+
+
+class Deadlines:
+    def __init__(self, channel: Channel, assignment: Assignment) -> None:
+        self._channel, self._assignment, self._topology = channel, assignment, assignment.era.exchange.topology
+        self.start_time = math.inf  # Of the epoch's transfers, as far as this node knows.
+        self.attested_mask = 0  # The groups that are known to have finished their task.
+        self.announced_outputs: set[int] = set()  # Their parents claim that they exist.
+
+    def estimate_transfer_seconds(self) -> float:
+        """Return the time in which the outputs of a stage are attested and delivered, repairs included."""
+        timing, delta_bytes = self._channel.local.timing, self._assignment.era.exchange.delta_inbound_bytes
+        return STAGE_WAIT_HOPS * timing.hop_seconds + timing.estimate_transfer_seconds(delta_bytes)
+
+    def estimate_stage_seconds(self, outputs: range) -> float:
+        """The `outputs` of a merge may have waited for their own inputs."""
+        return self._channel.deadline_factor * (self._get_stage(outputs) + 1) * self.estimate_transfer_seconds()
+
+    def estimate_idle_seconds(self) -> float:
+        """Return the time without activity after which no part of the delta is expected."""
+        outputs = self._topology.delta_outputs
+        return self._estimate_task_seconds(outputs) + self.estimate_stage_seconds(outputs)
+
+    def list_unlikely_outputs(self, outputs: Collection[int]) -> set[int]:
+        return {output for output in outputs if self._is_failing(self._topology.get_role(output))}
+
+    def compute_unlikely_deadline(self, outputs: range, progress_time: float) -> float:
+        """Return the end of the wait if only unlikely ones of `outputs` are missing since `progress_time`."""
+        wait_seconds = UNLIKELY_WAIT_SHARE * self.estimate_stage_seconds(outputs)
+        return progress_time + max(self._estimate_task_seconds(outputs), wait_seconds)
+
+    def compute_deadline(
+        self, outputs: range, missing: Collection[int], start_time: float, progress_time: float
+    ) -> float:
+        """The first of `outputs` appeared at `start_time`, and the latest at `progress_time`."""
+        channel, stage, stage_seconds = self._channel, self._get_stage(outputs), self.estimate_stage_seconds(outputs)
+        block_time, lead = channel.finalization_time, self._assignment.epoch - channel.local.state.epoch
+        if self.is_late_minority(outputs, missing) and (lead <= 1 or self._may_merge_early(outputs, missing)):
+            transfer_seconds = USUAL_TRANSFER_SHARE * stage_seconds
+            merge_time = block_time + self._estimate_grace_seconds(outputs, max(1, lead))
+            return max(merge_time + transfer_seconds * (stage > 0), progress_time + transfer_seconds)
+        if lead > 1:  # Senders may have deferred the input.
+            return math.inf
+        if stage:  # The mergers have waited for tasks since then, and their receivers must not repeat that wait.
+            start_time = min(start_time, self.start_time, block_time + channel.task_seconds)
+        task_deadline = max(start_time, block_time) + self._estimate_task_seconds(outputs)
+        return max(task_deadline, max(progress_time, block_time) + stage_seconds)
+
+    def is_late_minority(self, outputs: range, missing: Collection[int]) -> bool:
+        """Return whether tasks are sized, most `outputs` have arrived, and nothing shows that the others exist."""
+        return (
+            self._assignment.task_seconds > 0
+            and 2 * len(missing) < len(outputs)
+            and self.announced_outputs.isdisjoint(missing)
+            and not any(self.attested_mask >> self._topology.get_role(output) & 1 for output in missing)
+        )
+
+    def _may_merge_early(self, outputs: range, missing: Collection[int]) -> bool:
+        """With two rounds, a merge is due before the previous block. Full windows would explain `missing` inputs."""
+        channel, is_merge = self._channel, outputs != self._topology.delta_outputs
+        is_few = len(missing) <= MAX_EARLY_MISSING_SHARE * len(outputs)
+        return is_merge and is_few and channel.is_in_window(self._assignment.epoch) and channel.has_room(0)
+
+    def _estimate_grace_seconds(self, outputs: range, lead: int) -> float:
+        """Return the time from the block `lead` epochs earlier until the mergers omit a minority of the sketches."""
+        channel, topology, timing = self._channel, self._topology, self._channel.local.timing
+        task_seconds = max(self._assignment.task_seconds, channel.task_seconds / MAX_PLAN_ERROR)
+        remaining_seconds = topology.round_count * USUAL_TRANSFER_SHARE * self.estimate_transfer_seconds()
+        remaining_seconds += 2 * timing.estimate_phase_seconds(len(channel.local.state.registry))
+        pending_share = len(set(self._list_pending_groups(outputs))) / topology.group_count
+        extra_seconds = max(TASKS_PER_PENDING_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)
+        planned_seconds = max(0, lead * PLANNED_EPOCH_TASKS * task_seconds - remaining_seconds)
+        return lead * self._limit_wait((planned_seconds + extra_seconds) / lead)
+
+    def _estimate_task_seconds(self, outputs: range) -> float:
+        """Return how long `outputs` may wait for groups that still train.
+
+        A group of the previous block had finished that task before the block was final, so it needs one more.
+        """
+        pending, task_seconds = self._list_pending_groups(outputs), self._channel.task_seconds
+        pending_share = len(pending) / len(self._list_sketches(outputs))
+        if all(map(self._is_failing, set(pending))):
+            return pending_share * task_seconds
+        wait_seconds = (1 + TASKS_PER_PENDING_SHARE * min(pending_share, 1 / 2)) * task_seconds
+        return self._get_stage(outputs) / 2 * task_seconds + self._limit_wait(wait_seconds)
+
+    def _limit_wait(self, seconds: float) -> float:
+        task_seconds = max(self._channel.task_seconds, self._assignment.task_seconds)
+        return min(seconds, max(MIN_WAIT_TASKS * task_seconds, self._channel.max_wait_seconds))
+
+    def _get_stage(self, outputs: range) -> int:
+        return self._topology.get_stage(self._topology.get_role(outputs[0]))
+
+    def _list_sketches(self, outputs: range) -> range:
+        topology = self._topology
+        return range(topology.group_count * topology.slice_count) if self._get_stage(outputs) else outputs
+
+    def _list_pending_groups(self, outputs: range) -> list[int]:
+        """Return the group of each sketch slice for `outputs` that is not known to exist."""
+        sketches = (output for output in self._list_sketches(outputs) if output not in self.announced_outputs)
+        return [group for group in map(self._topology.get_role, sketches) if not self.attested_mask >> group & 1]
+
+    def _is_failing(self, role: int) -> bool:
+        """Return whether the latest blocks lack the output of `role`, and no remedy is expected to apply yet."""
+        state, assignment, group_count = self._channel.local.state, self._assignment, self._topology.group_count
+        latest, min_count = state.assignments[-1], 1 + (group_count < MIN_PROMPT_OMISSION_GROUP_COUNT)
+        if latest.era.start_epoch != assignment.era.start_epoch:
+            latest = assignment
+        if (merge := role - group_count) >= 0:
+            is_replaced = latest.mergers[merge] != assignment.mergers[merge]
+            miss_count = state.merger_miss_counts.get(merge, 0)
+            return is_replaced or (assignment.epoch == state.epoch + 1 and miss_count >= min_count)
+        if assignment.task_seconds and self._is_omitted_lately(role, 2 if min_count == 1 else RECENT_EPOCH_COUNT):
+            return True
+        min_count = 2 if assignment.task_seconds else min_count  # The wait for a sized task is short.
+        start_epoch = assignment.residual_start_epochs[role]
+        epochs = range(start_epoch, assignment.epoch + 1)  # A later era may have fewer groups.
+        blocks = [item.commitments for item in state.recent[-min_count:] if item.assignment.epoch in epochs]
+        is_reset_pending = latest.residual_start_epochs[role] > start_epoch
+        return sum(not block[role] and (is_reset_pending or any(block)) for block in blocks) == min_count
+
+    def _is_omitted_lately(self, group: int, block_count: int) -> bool:
+        """Return whether the latest `block_count` blocks of this era merged only other groups, despite any reset."""
+        start_epoch, recent = self._assignment.era.start_epoch, self._channel.local.state.recent[-block_count:]
+        blocks = (item.commitments for item in recent if item.assignment.era.start_epoch == start_epoch)
+        return sum(any(block) and not block[group] for block in blocks) == block_count
