@@ -61,6 +61,7 @@ def create_tree_state():
         public_nodes, registry = set(public_nodes), tuple(registry)
         classes = [PUBLIC if node in public_nodes else PUNCHABLE if node % 5 else OUTBOUND_ONLY for node in range(8192)]
         defaults = {"epoch": 0, "attendance_epoch": 0, "missed_heartbeats": {}, "tree_seeds": (b"first", b"second")}
+        defaults |= {"pace_declarations": (), "assignments": [SimpleNamespace(task_seconds=0)]}
         accounts = [SimpleNamespace(profile=Profile(reachability)) for reachability in classes]
         candidates = SimpleNamespace(nodes=registry)
         return SimpleNamespace(registry=registry, accounts=accounts, candidates=candidates, **defaults | fields)

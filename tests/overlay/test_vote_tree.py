@@ -7,6 +7,7 @@ import pytest
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Kind, Profile, Topic
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.tree_keys import REDRAW_EPOCH_COUNT
 from loom_mesh.chain.vote_tree import MAX_CELL_SIZE, VoteTree
 from loom_mesh.overlay.aggregation_tree import AggregationTree
@@ -66,3 +67,22 @@ def test_no_relay_is_the_first_drawn_candidate_of_two_ranges(create_tree_state):
     ranges = [item for level in tree.levels for item in level]
     counts = Counter(routes.list_candidates(item)[len(item.aggregators)] for item in ranges)
     assert max(counts.values()) == 1
+
+
+@pytest.mark.parametrize(("pace_seconds", "is_public_only"), [(25, False), (180, True)])
+def test_only_public_nodes_aggregate_in_long_epochs(create_tree_state, pace_seconds, is_public_only):
+    state = create_tree_state(range(512), PUBLIC_NODES, pace_declarations=(1000 * pace_seconds,))
+    assert (build_tree(state).roles.keys() <= set(PUBLIC_NODES)) == is_public_only
+
+
+def test_funded_views_use_the_tree_and_later_ones_different_relays(create_tree_state):
+    tree, relays = (
+        build_tree(create_tree_state(range(512), PUBLIC_NODES)),
+        [node for node in PUBLIC_NODES if node < 512],
+    )
+    roots = [
+        frozenset(AggregationTree(tree, relays, Topic(Kind.PREPARE, 1, view)).list_candidates(tree.root)[:3])
+        for view in range(VIEWS_PER_ROUND + 5)
+    ]
+    assert frozenset.union(*roots[: VIEWS_PER_ROUND + 1]) == set(tree.root.aggregators)
+    assert len(set(roots[VIEWS_PER_ROUND + 1 :])) == 4 and frozenset.union(*roots[VIEWS_PER_ROUND + 1 :]) <= set(relays)

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.bitmaps import build_mask
+from loom_mesh.chain.pace import get_pace_seconds
 from loom_mesh.chain.reachability import PUNCHABLE, can_connect, is_public
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.state import ChainState
@@ -28,6 +29,7 @@ COPY_COUNT = 3  # Above the cells, and in cells of public aggregators, of which 
 SET_COUNT = 2
 MIN_FAST_UPLINK_SHARE = 0.6  # Of the planned rate.
 MIN_FAST_NODE_COUNT = 5
+MIN_LONG_EPOCH_SECONDS, LONG_EPOCH_RANGE_SECONDS = 60, 32
 UNEXPECTED_MISS_COUNT = 2  # One hostile leader can count a miss for a third of the registry.
 DEGRADED_EXPECTED_SHARE = 0.85
 CONTRIBUTION_BYTES = 150  # At IP level, without the bitmap.
@@ -77,6 +79,21 @@ def select_fast_nodes(state: ChainState, nodes: Sequence[int], planned_bytes_per
     return fast_nodes if 2 * len(fast_nodes) > len(nodes) and len(fast_nodes) >= MIN_FAST_NODE_COUNT else nodes
 
 
+def _select_punchable_nodes(state: ChainState, nodes: Sequence[int]) -> set[int]:
+    """In long epochs, a path between two NATs costs more keepalives than votes, so only public nodes count.
+
+    The limit differs between nodes, so that a pace near it changes few edges.
+    """
+    excess_seconds = max(get_pace_seconds(state), state.assignments[0].task_seconds) - MIN_LONG_EPOCH_SECONDS
+    classes = ((node, state.accounts[node].profile.reachability) for node in nodes)
+    return {
+        node
+        for node, reachability in classes
+        if is_public(reachability)
+        or (can_connect(PUNCHABLE, reachability) and excess_seconds < node % LONG_EPOCH_RANGE_SECONDS)
+    }
+
+
 def _split_nodes(nodes: Sequence[int], max_count: int) -> Iterator[Sequence[int]]:
     """Cut the ascending `nodes` into the largest aligned blocks of ids that hold at most `max_count` of them."""
     if len(nodes) > max_count:
@@ -98,9 +115,7 @@ class VoteTree:
         self.committee, self.is_flat = committee, len(committee) <= MAX_FLAT_SIZE
         self.indices = {node: index for index, node in enumerate(committee)}
         self._state, self._registry = state, set(state.registry)
-        self._punchable_nodes = {
-            node for node in committee if can_connect(PUNCHABLE, state.accounts[node].profile.reachability)
-        }
+        self._punchable_nodes = _select_punchable_nodes(state, committee)
         root_level = 1
         while not self.is_flat and _get_max_size(root_level) < len(committee):
             root_level += 1

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, CONTRIBUTION_BYTES, VoteRange, VoteTree, get_set_index
 
 MAX_RELAY_COUNT = 32  # Per range.
@@ -17,7 +18,11 @@ _PHASES = {Kind.HEARTBEAT: 0, Kind.PREPARE: 1, Kind.COMMIT: 2}
 
 class AggregationTree:
     def __init__(self, tree: VoteTree, relays: Sequence[int], topic: Topic) -> None:
-        """A flat tree has only relays. The topics of an epoch then take consecutive ones, which spreads the load."""
+        """A flat tree has only relays. The topics of an epoch then take consecutive ones, which spreads the load.
+
+        So have the views after the default block's. Their load has no bound, and a stall closes the paths between NATs.
+        """
+        self.has_only_relays = tree.is_flat or topic.index > VIEWS_PER_ROUND
         self.vote_tree, self.topic, self._relays, self._first_position = tree, topic, relays, 0
         self.set_index = get_set_index(topic)
         self._candidates: dict[VoteRange, list[int]] = {}
@@ -26,8 +31,8 @@ class AggregationTree:
             self._stride += 1
         if tree.is_flat:
             self._first_position = min(len(relays), CELL_COPY_COUNT) * _PHASES.get(topic.kind, len(_PHASES))
-            if topic.index:  # Adjacent silent relays must not fail several views.
-                self._relays = shuffle_nodes(relays, topic.index, relays[:MAX_RELAY_COUNT])
+        if self.has_only_relays and topic.index:  # Adjacent silent relays must not fail several views.
+            self._relays = shuffle_nodes(relays, topic.index, relays[:MAX_RELAY_COUNT])
 
     def find_parent(self, level: int, index: int) -> VoteRange | None:
         """Return the range to which range `index` of `level` contributes, if both exist."""
@@ -45,7 +50,8 @@ class AggregationTree:
             relays = [
                 self._relays[(first + step * self._stride) % count] for step in range(min(count, MAX_RELAY_COUNT))
             ]
-            self._candidates[vote_range] = list(dict.fromkeys((*vote_range.order_aggregators(self.set_index), *relays)))
+            aggregators = () if self.has_only_relays else vote_range.order_aggregators(self.set_index)
+            self._candidates[vote_range] = list(dict.fromkeys((*aggregators, *relays)))
         return self._candidates[vote_range]
 
     def count_max_copies(self) -> int:

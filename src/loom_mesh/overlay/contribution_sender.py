@@ -29,7 +29,7 @@ ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, s
 class Route(NamedTuple):
     candidates: Sequence[int]
     copy_count: int  # The first ones get each contribution at once.
-    max_failover_count: int = 0  # Failover adds no later candidate. It is 0 in a flat tree, which only escalates.
+    max_failover_count: int = 0  # Failover adds no later candidate. It is 0 for relays, which only escalate.
 
 
 def extend_route(route: Route, silent_nodes: MutableSet[int]) -> Route:

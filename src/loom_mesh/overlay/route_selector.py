@@ -14,7 +14,7 @@ from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT, Route,
 
 CERTIFICATE_COUNT = 4
 REDUNDANT_EPOCH_COUNT = 8  # After a commit phase that needed the later copies of its votes.
-MAX_ATTENDANCE_AGE_EPOCHS = 6
+LATE_ATTENDANCE_EPOCHS, MAX_ATTENDANCE_AGE_EPOCHS = 4, 6
 STANDBY_EPOCH_COUNT = 32  # After a miss. The standby cancels the miss, so it must stay in use without one.
 DRAWN_MISS_COUNT = 2  # From here on, a heartbeat also goes to relays that are drawn for the epoch.
 DRAWN_COPY_COUNT = 2
@@ -44,12 +44,19 @@ class RouteSelector:
         if tree.vote_tree.is_flat:
             return self._select_flat_route(tree)
         state, candidates, miss_count = self.state, tree.list_candidates(parent), 0
+        if tree.has_only_relays:
+            return Route(candidates, parent.copy_count)
         if tree.topic.kind == Kind.HEARTBEAT:
             miss_count = statistics.median_low(state.missed_heartbeats.get(node, 0) for node in signers)
-            miss_count = max(miss_count, DRAWN_MISS_COUNT * (self._is_attendance_overdue() and not parent.parent))
-        if miss_count:
-            self._miss_epochs[parent.level] = state.epoch
-        has_missed = state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
+            if miss_count:
+                self._miss_epochs[parent.level] = state.epoch
+            age = state.epoch - state.attendance_epoch  # Heartbeats without a quorum count no miss.
+            miss_count = max(
+                miss_count, (age > LATE_ATTENDANCE_EPOCHS) + (age > MAX_ATTENDANCE_AGE_EPOCHS and not parent.parent)
+            )
+        has_missed = (
+            miss_count > 0 or state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
+        )
         has_standby = has_missed or tree.vote_tree.is_degraded or (self._is_late() and not parent.parent)
         copy_count = parent.copy_count + has_standby
         fixed_count = len(parent.aggregators)
