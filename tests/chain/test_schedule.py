@@ -52,7 +52,7 @@ def test_scheduled_bytes_of_every_node_fit_the_cap_and_every_edge_can_connect(se
         unused_bytes = 0 if get_reachability(link) == PUBLIC else estimate_aggregator_bytes(node_count)
         assert sum(schedule.count_traffic(node)) + other_bytes - unused_bytes <= plan.traffic_cap_bytes
     assert max(era.exchange.part_bytes) <= plan.delta_part_bytes
-    for tree in (schedule.body_tree, *map(schedule.get_output_tree, range(topology.output_count))):
+    for tree in map(schedule.get_output_tree, range(topology.output_count)):
         for child, parent in tree.parents.items():
             assert can_connect(get_reachability(era.links[child]), get_reachability(era.links[parent]))
             assert tree.arrival_times[parent] < tree.arrival_times[child]

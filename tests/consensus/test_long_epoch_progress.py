@@ -3,7 +3,7 @@
 import pytest
 
 from loom_mesh.chain.records import Kind, Topic
-from loom_mesh.exchange.channel import BODY_STREAM, Channel
+from loom_mesh.exchange.channel import Channel
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -50,7 +50,7 @@ def test_epoch_ends_soon_if_the_delta_reaches_only_the_leader(monkeypatch):
     read_chunk = Channel._read_chunk
 
     def serve_leader_only(channel, receiver, key):
-        return read_chunk(channel, receiver, key) if receiver == leader or key.stream == BODY_STREAM else None
+        return read_chunk(channel, receiver, key) if receiver == leader else None
 
     for host in simulation.hosts:
         channel = host.process.core.exchange._channel

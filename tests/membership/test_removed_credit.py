@@ -9,7 +9,7 @@ from loom_mesh.chain.records import RemoveKey, hash_public_key
 from loom_mesh.chain.state import Ban
 from loom_mesh.membership import banned_senders
 from loom_mesh.membership.banned_senders import PROOF_WINDOW_EPOCHS, BannedSenderFilter
-from loom_mesh.network.messages import Poll, Submission
+from loom_mesh.network.messages import OperationPush, Poll
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 from tests.chain.test_open_credit import get_credit
@@ -89,7 +89,7 @@ def test_only_a_removed_node_with_open_credit_may_send_and_only_within_the_windo
         BannedSenderFilter(),
     )
     assert sender_filter.is_allowed(state, 0, poll)
-    assert not sender_filter.is_allowed(state, 0, Submission(RemoveKey(bytes(16))))
+    assert not sender_filter.is_allowed(state, 0, OperationPush(RemoveKey(bytes(16))))
     for late_filter in (sender_filter, BannedSenderFilter()):
         assert not late_filter.is_allowed(replace(state, epoch=state.epoch + PROOF_WINDOW_EPOCHS + 1), 0, poll)
     for changes in ({"banned": {0: Ban("forgery", 5)}}, {"credit_periods": ()}):

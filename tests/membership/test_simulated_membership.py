@@ -8,10 +8,9 @@ from loom_mesh.chain.records import Attendance, Departure, Join, Presence
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import MAX_PRESENCE_LAG_EPOCHS, Membership
-from loom_mesh.membership.relay import FAN_IN, MAX_FORWARDED_COUNT
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk
-from loom_mesh.network.messages import Submission, decode_message
+from loom_mesh.network.messages import OperationPush, decode_message
 from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -68,7 +67,7 @@ def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
     join_counts, handle_message = Counter(), Membership.handle_message
 
     def count_joins(membership, sender_key, message):
-        is_join = isinstance(message, Submission) and isinstance(message.operation, Join)
+        is_join = isinstance(message, OperationPush) and isinstance(message.operation, Join)
         join_counts[membership, simulation.monitor.latest_state.epoch] += is_join
         handle_message(membership, sender_key, message)
 
@@ -77,7 +76,7 @@ def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
     for _ in range(32):
         simulation.admit_host()
     assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) >= 48)
-    assert 0 < max(join_counts.values()) <= 2 * FAN_IN * MAX_FORWARDED_COUNT
+    assert 0 < max(join_counts.values()) <= 24
     assert simulation.monitor.records.violations == []
 
 

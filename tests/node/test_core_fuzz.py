@@ -96,7 +96,7 @@ def test_handlers_survive_mutations_of_all_traffic(seed):
         "Chunk",
         "ChunkLease",
         "ResultVote",
-        "Submission",
+        "OperationPush",
         "PollReply",
     } <= fuzzed_types
     assert simulation.monitor.records.violations == []

@@ -63,7 +63,7 @@ def test_mesh_survives_mutated_messages_with_valid_signatures(seed, monkeypatch)
     # Peers can ban or ignore it from epoch 2, before any role makes it submit an operation.
     hostile.process.core.membership.update_profile(prepared_epoch=1)  # So it submits a Presence at once.
     assert simulation.run_to_epoch(24)
-    assert {"Contribution", "Submission"} <= mutated_types
+    assert {"Contribution", "OperationPush"} <= mutated_types
     assert simulation.monitor.records.violations == []
 
 
@@ -84,5 +84,5 @@ def test_mesh_survives_mutated_messages_of_a_node_that_it_neither_ignores_nor_ba
     assert simulation.run_to_epoch(24)
     assert all(hostile.index in block.state.registry for block in simulation.monitor.chain.values())
     assert not any(host.process.core.router.ignored_keys for host in simulation.hosts)
-    assert {"BlockTemplate", "Certificate", "Claim", "Contribution", "Proposal", "Submission"} <= mutated_types
+    assert {"BlockTemplate", "Certificate", "Claim", "Contribution", "Proposal", "OperationPush"} <= mutated_types
     assert simulation.monitor.records.violations == []

@@ -20,16 +20,21 @@ class BroadcastMesh:
         classes = [PUBLIC] * relay_count + [OUTBOUND_ONLY] * leaf_count + [PUNCHABLE] * punchable_count
         self.profiles = dict(enumerate(map(Profile, classes)))
         self.network = create_network(len(classes), self.deliver_message)
-        self.epoch, self.era_seed, self.reached_nodes = 0, b"first", set()
-        self.ranking = Ranking(self.profiles, 2000, self.era_seed)
+        self.epoch, self.reached_nodes = 0, set()
+        self.draw_keys("first")
+        self.ranking = Ranking(self.profiles, 2000, self.keys)
         self.broadcasts = [
             Broadcast(outbox, self._create_local_state(node), self.ranking)
             for node, outbox in enumerate(self.network.outboxes)
         ]
         self.start_epoch()
 
+    def draw_keys(self, seed):
+        self.keys = random.Random(seed).sample(range(len(self.profiles)), len(self.profiles))
+
     def _create_local_state(self, node_id):
-        return self.network.create_local_state(node_id, state=SimpleNamespace(epoch=self.epoch))
+        key = SimpleNamespace(transport_secret=node_id.to_bytes(32))
+        return self.network.create_local_state(node_id, state=SimpleNamespace(epoch=self.epoch), key=key)
 
     def deliver_message(self, sender, receiver, message):
         assert sender is None or can_connect(self.profiles[sender].reachability, self.profiles[receiver].reachability)
@@ -41,7 +46,7 @@ class BroadcastMesh:
         self.broadcasts[receiver].publish_message(message, sender)
 
     def start_epoch(self):
-        self.ranking = Ranking(self.profiles, 2000, self.era_seed)
+        self.ranking = Ranking(self.profiles, 2000, self.keys)
         for node, broadcast in enumerate(self.broadcasts):
             self.network.schedule_event(
                 node, 0, broadcast.handle_finalization, self._create_local_state(node), self.ranking
@@ -86,13 +91,13 @@ def test_broadcast_reaches_every_member_although_any_one_relay_is_silent(create_
         assert mesh.run_epoch(origin) == relay_count + leaf_count, (origin, silent_node)
 
 
-def test_tree_loses_its_silent_relays_and_survives_a_new_era(create_mesh):
+def test_tree_loses_its_silent_relays_and_survives_new_keys_for_all_nodes(create_mesh):
     mesh = create_mesh(140, 72, 288)
     mesh.network.silent_nodes = set(random.Random(0).sample(list(mesh.ranking.ranks)[:140], 50))
     reached_counts = [mesh.run_epoch(origin=499) for _ in range(6)]
     assert reached_counts[0] > 425 and reached_counts[-1] == 500
     assert mesh.count_messages(BroadcastRequest).total() < 50  # A third of the first parents are silent.
-    mesh.era_seed = b"second"
+    mesh.draw_keys("second")
     assert min(mesh.run_epoch(origin=499) for _ in range(4)) >= 490
 
 

@@ -13,7 +13,7 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import Contribution, Poll, Submission, TicketProof
+from loom_mesh.network.messages import Contribution, OperationPush, Poll, TicketProof
 from loom_mesh.node.environment import create_transport_limits
 from loom_mesh.overlay.effects import SendMessage
 from loom_mesh.sync.streams import Stream
@@ -172,7 +172,7 @@ class HoldDownloadSlots(Behavior):
 
     def rewrite_outbound(self, peer, message):
         is_heartbeat = isinstance(message, Contribution) and message.topic.kind == Kind.HEARTBEAT
-        return [] if is_heartbeat or isinstance(message, Submission) else [message]
+        return [] if is_heartbeat or isinstance(message, OperationPush) else [message]
 
     def handle_tick(self):
         if (state := self.context.state).epoch > self.last_epoch:

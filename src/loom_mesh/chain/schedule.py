@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.links import get_reachability, get_weight
-from loom_mesh.chain.planner import BODY_COPY_COUNT, SIGNED_MESSAGE_BYTES
+from loom_mesh.chain.planner import SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Era
 
@@ -122,10 +122,6 @@ class TrafficSchedule:
         if group not in self._attestation_trees:
             self._attestation_trees[group] = self._build_broadcast_tree(self._era.groups[group], ATTESTATION_COPY_COUNT)
         return self._attestation_trees[group]
-
-    @functools.cached_property
-    def body_tree(self) -> Tree:
-        return self._build_broadcast_tree(self._nodes[::-1], BODY_COPY_COUNT)
 
     def get_output_tree(self, output: int) -> Tree:
         if output not in self._output_trees:

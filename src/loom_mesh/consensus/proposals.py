@@ -1,5 +1,6 @@
 """The blocks that the leaders of one epoch have offered, by view."""
 
+import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.records import Block, hash_block
@@ -16,7 +17,8 @@ def verify_proposal(outbox: Outbox, local: LocalState, sender: int, proposal: Pr
     """Check the leader's signature for an epoch that `local.state` assigns."""
     topic, digest = get_signed_content(proposal)
     leader = local.state.get_assignment(topic.epoch).get_leader(topic.index)
-    is_valid = local.verifier.verify_vote([leader], topic, digest, proposal.signature)
+    is_valid = len(msgspec.msgpack.encode(proposal.outline)) <= local.plan.body_bytes
+    is_valid = is_valid and local.verifier.verify_vote([leader], topic, digest, proposal.signature)
     if not is_valid:
         outbox.emit(IgnoreSender(sender))
     return is_valid

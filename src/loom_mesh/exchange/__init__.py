@@ -1,1 +1,1 @@
-"""Turns the updates of the groups into the delta of each epoch, and delivers it and the body to every node."""
+"""Turns the updates of the groups into the delta of each epoch, and delivers it to every node."""

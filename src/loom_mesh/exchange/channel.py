@@ -1,6 +1,6 @@
 """The chunk streams of the exchange, with what a node learns about them from epoch to epoch.
 
-A stream has one chunk per epoch: the body, a role's attestation or one of its outputs.
+A stream has one chunk per epoch: a role's attestation or one of its outputs.
 """
 
 import functools
@@ -13,7 +13,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from loom_mesh.chain.planner import BODY_COPY_COUNT, DELTAS_PER_WINDOW
+from loom_mesh.chain.planner import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
@@ -26,7 +26,6 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import Resolver
 
-BODY_STREAM = FIRST_EXCHANGE_STREAM
 MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
@@ -43,19 +42,19 @@ Decoded = TypeVar("Decoded")
 
 
 def get_attestation_stream(role: int) -> int:
-    return BODY_STREAM + 1 + 2 * role
+    return FIRST_EXCHANGE_STREAM + 1 + 2 * role
 
 
 def is_attestation_stream(stream: int) -> bool:
-    return (stream - BODY_STREAM) % 2 == 1
+    return (stream - FIRST_EXCHANGE_STREAM) % 2 == 1
 
 
 def get_output_stream(output: int) -> int:
-    return BODY_STREAM + 2 + 2 * output
+    return FIRST_EXCHANGE_STREAM + 2 + 2 * output
 
 
 def is_output_stream(stream: int) -> bool:
-    return stream != BODY_STREAM and not is_attestation_stream(stream)
+    return stream > FIRST_EXCHANGE_STREAM and not is_attestation_stream(stream)
 
 
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
@@ -236,14 +235,13 @@ class Channel:
         if (route := self._routes.get(stream)) is None:
             return
         subscribers = self.server.list_subscribers(stream, state.epoch + 1)
-        max_count = BODY_COPY_COUNT if stream == BODY_STREAM else MAX_SUBSCRIBER_COUNT
         relay_factor = state.assignments[-1].era.exchange.relay_factor
         if (
             route.tree.parents.get(sender) == self.node_id
             or sender in subscribers
             or (
                 self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
-                and len(subscribers) < max_count * relay_factor
+                and len(subscribers) < MAX_SUBSCRIBER_COUNT * relay_factor
             )
         ):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
@@ -342,15 +340,12 @@ class Channel:
         return self._chunks.get(key)
 
     def _get_account(self, key: ChunkKey) -> TrafficAccount:
-        """Parts can use up their account. Attestations and the next body, which have few holders, must still pass."""
-        is_next_body = key.stream == BODY_STREAM and key.index <= self.local.state.epoch + 1
-        return (
-            TrafficAccount.CONSENSUS if is_next_body or is_attestation_stream(key.stream) else TrafficAccount.EXCHANGE
-        )
+        """Parts can use up their account. Attestations, which have few holders, must still pass."""
+        return TrafficAccount.CONSENSUS if is_attestation_stream(key.stream) else TrafficAccount.EXCHANGE
 
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch."""
-        lead = 0 if key.stream == BODY_STREAM else max(0, key.index - self.local.state.epoch)
+        lead = max(0, key.index - self.local.state.epoch)
         lead -= lead > 1 and key.stream >= self._get_first_merged_stream()
         return (
             Priority.CONTROL

@@ -4,7 +4,7 @@ from loom_mesh.chain.credit import list_creditable_epochs
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import LateProof
 from loom_mesh.chain.state import ChainState
-from loom_mesh.network.messages import ChunkMessage, Claim, LateProofReport, Poll, PollReply, Submission
+from loom_mesh.network.messages import ChunkMessage, Claim, LateProofReport, OperationPush, Poll, PollReply
 
 # From the ban. A task that the node never ran stays open, and must not grant access for good.
 PROOF_WINDOW_EPOCHS = 128
@@ -19,7 +19,7 @@ def _has_open_credit(state: ChainState, node_id: int) -> bool:
 
 def _is_needed_for_proof(message: object) -> bool:
     """A prover must follow the chain, which names its open tasks and the next leaders."""
-    if isinstance(message, Submission):
+    if isinstance(message, OperationPush):
         return isinstance(message.operation, LateProof)
     return isinstance(message, Poll | PollReply | ChunkMessage | Claim | LateProofReport)
 

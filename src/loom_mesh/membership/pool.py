@@ -1,10 +1,10 @@
-"""The operations that an upcoming leader has been sent, and their selection into a block body."""
+"""The unverified operations of each sender, and the selection of operations into a block body."""
 
 import functools
 import heapq
 import random
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -27,15 +27,17 @@ from loom_mesh.chain.records import (
     Receipt,
     Steering,
 )
-from loom_mesh.chain.registry import list_leaving_nodes, verify_departure
+from loom_mesh.chain.registry import count_valid_epochs, list_leaving_nodes, verify_departure
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import FailureCounter
 
 MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
+RETAINED_EPOCH_COUNT = 2  # An operation is dropped once more blocks have followed its arrival.
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
+MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
 ARRAY_HEADER_BYTES = 5
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
 _KIND_RANKS: dict[type, int] = {
@@ -60,6 +62,12 @@ def is_redundant_presence(state: ChainState, operation: Operation) -> bool:
         and operation.node_id not in state.missed_heartbeats
         and operation.profile == account.profile
     )
+
+
+def is_expiring(state: ChainState, operation: Operation) -> bool:
+    if not isinstance(operation, Join | Presence):
+        return False
+    return operation.epoch + count_valid_epochs(state, operation) < state.epoch + MIN_REMAINING_EPOCHS
 
 
 def merge_departures(
@@ -141,36 +149,50 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
 
 class OperationPool:
     def __init__(self) -> None:
-        self._operations: dict[bytes, dict[object, Operation]] = {}  # By sender and subject.
+        self._operations: dict[bytes, dict[object, tuple[Operation, int]]] = {}  # By sender and subject, with its age.
 
     def add_operation(self, sender_key: bytes, operation: Operation) -> None:
         """A sender's latest operations replace its earlier ones."""
         if sender_key in self._operations or len(self._operations) < MAX_SENDER_COUNT:
             operations = self._operations.setdefault(sender_key, {})
-            operations[get_subject(operation)] = operation
+            operations[get_subject(operation)] = operation, 0
             if len(operations) > MAX_OPERATIONS_PER_SENDER:
                 del operations[next(iter(operations))]
 
-    def discard_operations(self, epoch: int) -> None:
-        """Keep only presences that are still valid at `epoch`, because their authors may be too slow to repeat them."""
-        previous, self._operations = self._operations, {}
-        for sender_key, operations in previous.items():
-            for operation in operations.values():
-                if isinstance(operation, Presence) and abs(epoch - operation.epoch) < RECENT_EPOCH_COUNT:
-                    self.add_operation(sender_key, operation)
+    def remove_operation(self, sender_key: bytes, operation: Operation) -> None:
+        self._operations.get(sender_key, {}).pop(get_subject(operation), None)
+
+    def remove_sender(self, sender_key: bytes) -> None:
+        self._operations.pop(sender_key, None)
+
+    def iterate_operations(self) -> Iterator[tuple[bytes, Operation]]:
+        return ((key, item) for key, operations in self._operations.items() for item, _ in operations.values())
+
+    def handle_finalization(self) -> None:
+        aged = {
+            key: {subject: (item, age + 1) for subject, (item, age) in operations.items() if age < RETAINED_EPOCH_COUNT}
+            for key, operations in self._operations.items()
+        }
+        self._operations = {key: operations for key, operations in aged.items() if operations}
 
     def shuffle_senders(self, generator: random.Random) -> None:
         """Among operations of equal priority, such as Joins, the earliest sender then has no advantage."""
         self._operations = dict(generator.sample(list(self._operations.items()), len(self._operations)))
 
-    def select_body(self, rules: ChainRules, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
-        """Return the operations that apply to `state`, as far as they fit a body.
+    def select_body(
+        self,
+        rules: ChainRules,
+        state: ChainState,
+        declarations: Sequence[Declaration] = (),
+        spread: Iterable[Operation] = (),
+    ) -> Body:
+        """Return the operations that apply to `state`, as far as they fit a body. `spread` ones win ties.
 
         A sender is ignored after its first invalid signature. A limit on all of them would let hostile nodes empty it.
         """
-        senders: dict[Operation, set[bytes]] = {}
-        for sender_key, operations in self._operations.items():
-            for operation in operations.values():
+        senders: dict[Operation, set[bytes]] = {operation: set() for operation in spread}
+        for sender_key, operation in self.iterate_operations():
+            if senders.get(operation) != set():
                 senders.setdefault(operation, set()).add(sender_key)
         scheme, free_bytes = FailureCounter(rules.scheme), rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
         editor = StateEditor(rules.genesis, scheme, state)
@@ -178,7 +200,7 @@ class OperationPool:
         ignored_senders: set[bytes] = set()
 
         def check_operation(operation: Operation, is_valid: Callable[[], bool]) -> bool:
-            if operation in senders and senders[operation] <= ignored_senders:
+            if senders.get(operation) and senders[operation] <= ignored_senders:
                 return False
             failure_count = scheme.failure_count
             if not (is_accepted := is_valid()) and scheme.failure_count > failure_count:

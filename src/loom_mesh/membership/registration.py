@@ -1,5 +1,6 @@
 """Decides when this node signs a Join, a Presence or a Departure."""
 
+import math
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,12 +21,14 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
 from loom_mesh.chain.signing import prove_transport_key
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import Assignment, ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.witnesses import expects_reports
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_UNVERIFIED_EPOCHS = 2  # On the claims of peers, a Presence may name an epoch this far beyond the ledger.
+DEPARTURE_RANGE_SIZE = 64
+MAX_DEPARTURE_SENDER_COUNT = 16  # A range has a second collector if that leaves no more than this many.
 
 
 class Applicant(NamedTuple):
@@ -93,6 +96,14 @@ def create_registration(
 def create_departure(local: LocalState, registry_index: int) -> Departure:
     epoch = local.state.assignments[-1].epoch
     return Departure(epoch, Aggregate(encode_mask(1 << registry_index), local.sign_vote(Topic(Kind.LEAVE, epoch), b"")))
+
+
+def list_departure_collectors(assignment: Assignment, registry_index: int) -> tuple[int, ...]:
+    """They aggregate the departures of one range of the registry."""
+    range_count = math.ceil(len(assignment.registry) / DEPARTURE_RANGE_SIZE)
+    size = 2 if 2 * range_count <= MAX_DEPARTURE_SENDER_COUNT else 1
+    committees = assignment.draw_committees(range_count, size, "departures", is_public=True)
+    return committees[registry_index // DEPARTURE_RANGE_SIZE] or assignment.relays[:1]
 
 
 def explain_refused_admission(local: LocalState, ticket: Ticket | None) -> str | None:

@@ -7,7 +7,7 @@ from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, find_cancelled_misses, l
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.records import Absence, Operation
 from loom_mesh.chain.state import ChainState
-from loom_mesh.membership.pool import OperationPool
+from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.overlay.local_state import LocalState
 
 MIN_LONG_EPOCH_SECONDS = 4  # On fast links, the nominal epoch is shorter than a pause of a busy process.
@@ -28,8 +28,8 @@ def select_witnesses(local: LocalState, state: ChainState, operation: Operation)
     return list_witnesses(state.assignments[0]) if max(miss_counts, default=0) + 1 >= SUSPECT_MISS_COUNT else []
 
 
-def create_absence(local: LocalState, pool: OperationPool) -> Absence | None:
-    """Return this node's report on the latest block, if it is a witness and `pool` leaves a suspect."""
+def create_absence(local: LocalState, gossip: OperationGossip) -> Absence | None:
+    """Return this node's report on the latest block, if it is a witness and `gossip` leaves a suspect."""
     state, node_id = local.state, local.node_id
     suspects = {node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT}
     if node_id is None or not suspects or local.timing.epoch_seconds < _get_long_epoch_seconds(local):
@@ -37,7 +37,7 @@ def create_absence(local: LocalState, pool: OperationPool) -> Absence | None:
     assignment = state.recent[-1].assignment
     if node_id not in list_witnesses(assignment):
         return None
-    for operation in pool.select_body(local.rules, state):
+    for operation in gossip.select_body(state):
         suspects -= find_cancelled_misses(state, operation).keys()
     mask = build_mask(index for index, node in enumerate(assignment.registry) if node in suspects)
     return local.sign_operation(Absence(node_id, state.epoch, encode_mask(mask), b"")) if mask else None

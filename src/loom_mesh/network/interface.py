@@ -56,10 +56,11 @@ class Priority(IntEnum):
 
     LIVENESS = 0  # Cancels this node's eviction. On a slow uplink, relayed control messages can queue for epochs.
     CONTROL = 1
-    URGENT = 2
-    BULK = 3
-    PREFETCH = 4
-    BACKGROUND = 5
+    GOSSIP = 2  # Operations, which no vote should wait for.
+    URGENT = 3
+    BULK = 4
+    PREFETCH = 5
+    BACKGROUND = 6
 
 
 class NetworkStatus(Struct, frozen=True):

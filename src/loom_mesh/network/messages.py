@@ -27,6 +27,8 @@ from loom_mesh.chain.records import (
 from loom_mesh.network.chunks import Chunk, ChunkLease, ChunkRequest, ChunkStatus
 
 FINGERPRINT_BYTES = 4
+OPERATION_ID_BYTES = 6
+MAX_OPERATION_ID_COUNT = 128
 CLAIM_PROOF_BYTES = 8
 LATE_DIGEST_BYTES = 8
 MAX_REPORTED_PROOF_COUNT = 8
@@ -34,6 +36,9 @@ MAX_EPOCH_RANGE_COUNT = 16
 MAX_REPORTED_VOTE_COUNT = 4
 
 EpochRanges: TypeAlias = Annotated[tuple[tuple[Index, Index], ...], Meta(max_length=MAX_EPOCH_RANGE_COUNT)]
+OperationId: TypeAlias = Annotated[bytes, Meta(min_length=OPERATION_ID_BYTES, max_length=OPERATION_ID_BYTES)]
+OperationIds: TypeAlias = Annotated[tuple[OperationId, ...], Meta(max_length=MAX_OPERATION_ID_COUNT)]
+Outline: TypeAlias = tuple[OperationId | Operation, ...]  # A body with ids in place of the operations that have spread.
 
 
 class Contribution(Record, frozen=True, tag=1):
@@ -63,12 +68,14 @@ class BlockTemplate(Record, frozen=True, tag=25):
     beacon_signature: Signature
     body_digest: OptionalDigest
     signature: Signature
+    outline: Outline = ()
 
 
 class Proposal(Record, frozen=True, tag=2):
     view: Index
     block: Block
     signature: Signature
+    outline: Outline = ()
 
 
 class ResultVote(Record, frozen=True, tag=3):
@@ -88,8 +95,24 @@ class LatenessVote(Record, frozen=True, tag=112):
     signature: Signature
 
 
-class Submission(Record, frozen=True, tag=8):
+class OperationPush(Record, frozen=True, tag=8):
     operation: Operation
+
+
+class OperationAnnouncement(Record, frozen=True, tag=26):
+    operation_ids: OperationIds
+
+
+class OperationRequest(Record, frozen=True, tag=27):
+    """Asks for announced operations."""
+
+    operation_ids: OperationIds
+
+
+class BodyRequest(Record, frozen=True, tag=28):
+    """Asks for operations of an outline."""
+
+    operation_ids: OperationIds
 
 
 class LeaveRequest(Record, frozen=True, tag=90):
@@ -285,7 +308,9 @@ class RetiredRunMessage(Record, frozen=True, tag=85):
     message: HistoryMessage | PieceMessage
 
 
-MembershipMessage: TypeAlias = Submission | LeaveRequest | Claim | LatenessVote | AdmissionRefusal
+MembershipMessage: TypeAlias = (
+    OperationPush | OperationAnnouncement | OperationRequest | LeaveRequest | Claim | LatenessVote | AdmissionRefusal
+)
 BroadcastMessage: TypeAlias = Certificate | Proposal | BlockTemplate
 ConsensusMessage: TypeAlias = (
     BroadcastMessage
@@ -294,6 +319,7 @@ ConsensusMessage: TypeAlias = (
     | Announcement
     | BroadcastSubscription
     | BroadcastRequest
+    | BodyRequest
     | ViewStatus
 )
 Message: TypeAlias = (

@@ -29,6 +29,7 @@ from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.node.environment import Environment, JobQueue
+from loom_mesh.overlay.bodies import BodyTransfer
 from loom_mesh.overlay.effects import Outbox, StorageFailed
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
@@ -74,10 +75,11 @@ class BlockAssembler:
         parent: Tip,
         exchange: EpochExchange | None,
         fetcher: BlobFetcher,
-        select_body: Callable[[int], Body],
+        bodies: BodyTransfer,
+        provide_body: Callable[[int, int], Body],
     ) -> None:
         self._local, self._outbox, self._environment, self._parent = local, outbox, environment, parent
-        self._exchange, self._fetcher, self._select_body = exchange, fetcher, select_body
+        self._exchange, self._fetcher, self._bodies, self._provide_body = exchange, fetcher, bodies, provide_body
         self._epoch = parent.state.epoch + 1
         self._timers = Timers(outbox)
         self._blobs: dict[bytes, bytes] = {}
@@ -116,7 +118,7 @@ class BlockAssembler:
         signature = b""
         versions, manifest = (b"", ()) if is_empty else self._get_held_delta()
         if has_leader(view):
-            body = self._exchange.bodies.provide_body(view, self._select_body) if self._exchange else ()
+            body = self._provide_body(self._epoch, view)
             signature = self._local.key.sign_message(build_beacon_message(self._local.run_id, self._epoch))
         block = self._create_block(view, signature, body, versions, manifest)
 
@@ -138,9 +140,8 @@ class BlockAssembler:
         is_certified = bool(self._target and self._target.is_certified)
         if is_certified:
             exchange.request_slices(missing, is_overdue=True)
-        if (body := exchange.bodies.find_body(template.body_digest)) is None:
-            exchange.bodies.request_body(template.body_digest, 0, is_certified)
-        elif self._on_derived and exchange.is_delta_ready and not missing:
+        body = self._bodies.find_body(template.body_digest)
+        if body is not None and self._on_derived and exchange.is_delta_ready and not missing:
             versions, manifest = self._get_held_delta()
             on_derived, self._on_derived = self._on_derived, None
 
@@ -192,14 +193,13 @@ class BlockAssembler:
         elif exchange:
             is_overdue = target.is_certified or block.view > 0
             exchange.request_slices(named or {}, is_overdue)
-            if exchange.bodies.find_body(block.body_digest) is None:
-                exchange.bodies.request_body(block.body_digest, block.view, target.is_certified)
-                refuse = functools.partial(self._refuse_withheld_body, target, block, exchange)
-                self._timers.schedule(block.body_digest, exchange.bodies.estimate_timeout_seconds(), refuse)
+            if self._bodies.find_body(block.body_digest) is None:
+                refuse = functools.partial(self._refuse_withheld_body, target, block)
+                self._timers.schedule(block.body_digest, self._bodies.estimate_timeout_seconds(), refuse)
 
-    def _refuse_withheld_body(self, target: _Target, block: Block, exchange: EpochExchange) -> None:
+    def _refuse_withheld_body(self, target: _Target, block: Block) -> None:
         """The view need not last as long as a delta may take. If the body still arrives, the node can vote."""
-        if not target.is_certified and exchange.bodies.find_body(block.body_digest) is None:
+        if not target.is_certified and self._bodies.find_body(block.body_digest) is None:
             for callback in list(target.callbacks):
                 callback(None)
 
@@ -244,10 +244,10 @@ class BlockAssembler:
     def _gather_content(
         self, target: _Target, block: Block, named: dict[int, bytes] | None
     ) -> tuple[Body, Manifest] | None:
-        """Without a certificate, only attested slices and the leader's signed body from the exchange qualify."""
+        """Without a certificate, only attested slices and the body of a leader's outline qualify."""
         plan = self._local.plan
-        body = self._exchange.bodies.find_body(block.body_digest) if self._exchange else ()
-        if hash_body(body or ()) != block.body_digest:
+        body = self._bodies.find_body(block.body_digest)
+        if body is None:
             encoded = target.is_certified and self._get_blob(block.body_digest, plan.body_bytes, target.may_fetch)
             body = msgspec.msgpack.decode(encoded, type=Body) if encoded else None
         manifest = self._collect_slices(named or {})

@@ -50,7 +50,8 @@ class Finalizer:
             services.tip,
             services.exchange.epochs.get(services.tip.state.epoch + 1),
             services.sync.fetcher,
-            services.membership.select_body,
+            services.consensus.broadcast.bodies,
+            services.membership.provide_body,
         )
 
     def close_epoch(self) -> None:

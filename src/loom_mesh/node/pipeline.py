@@ -14,6 +14,7 @@ from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.node.trainer import TaskFinished
+from loom_mesh.overlay.bodies import BodyCompleted
 from loom_mesh.overlay.timers import Timers
 
 SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
@@ -25,11 +26,13 @@ class Pipeline:
     ) -> None:
         self._services, self._signing, self._finalizer, self._late_credit = services, signing, finalizer, late_credit
         self._exchange, self._membership, self._timers = services.exchange, services.membership, Timers(services.outbox)
+        self._due_epochs: set[int] = set()  # This node leads them, and their sketches have started to travel.
         effects = services.effects
         effects.subscribe(TaskFinished, self._submit_result)
         effects.subscribe(TaskAttested, self._record_attestation)
         effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
-        effects.subscribe(BodyDue, self._provide_body)
+        effects.subscribe(BodyDue, self._handle_body_due)
+        effects.subscribe(BodyCompleted, self._handle_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
         effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
         effects.subscribe(WriteVoteLog, self._write_vote_log)
@@ -62,13 +65,19 @@ class Pipeline:
         operations += self._late_credit.select_proofs()
         self._membership.submit_operations(operations + self._exchange.list_evidence())
 
-    def _provide_body(self, effect: BodyDue) -> None:
-        if effect.epoch > self._services.tip.state.epoch and (exchange := self._exchange.epochs.get(effect.epoch)):
-            exchange.bodies.provide_body(0, self._membership.select_body)
+    def _handle_body_due(self, effect: BodyDue) -> None:
+        self._due_epochs = {
+            epoch for epoch in (*self._due_epochs, effect.epoch) if epoch > self._services.tip.state.epoch
+        }
+        self._publish_template(effect.epoch)
+
+    def _handle_body(self, effect: BodyCompleted) -> None:
+        self._membership.handle_body(effect.epoch, effect.body)
+        if self._finalizer.assembler:
+            self._finalizer.assembler.continue_assembly()
 
     def _handle_delta_progress(self, epoch: int) -> None:
-        if (exchange := self._exchange.epochs.get(epoch)) and (body := exchange.bodies.body) is not None:
-            self._membership.handle_body(epoch, body)
+        exchange = self._exchange.epochs.get(epoch)
         self._publish_template(epoch)
         if epoch != self._services.tip.state.epoch + 1:
             return
@@ -82,6 +91,9 @@ class Pipeline:
 
     def _handle_signature(self, epoch: int) -> None:
         self._timers.schedule("proposed", 0, self._train_on_proposed_block)  # The vote leaves first.
+        assembled = self._finalizer.assembler.assembled if self._finalizer.assembler else None
+        if assembled:
+            self._membership.handle_body(assembled.block.epoch, assembled.body)
         self._publish_template(epoch + 1)
 
     def _train_on_proposed_block(self) -> None:
@@ -93,13 +105,8 @@ class Pipeline:
 
     def _publish_template(self, epoch: int) -> None:
         """The beacon value stays secret until the parent is locked, so that it informs no earlier leader."""
-        consensus, exchange = self._services.consensus, self._exchange.epochs.get(epoch)
+        consensus = self._services.consensus
         instance = consensus.instance
         is_due = instance and instance.log.epoch <= epoch <= instance.log.epoch + bool(instance.log.lock)
-        if (
-            is_due
-            and exchange
-            and exchange.assignment.leader == self._services.local.node_id
-            and exchange.bodies.body is not None
-        ):
-            consensus.publish_template(epoch, hash_body(exchange.bodies.body))
+        if instance and is_due and epoch in self._due_epochs and instance.voter.may_sign_template(epoch):
+            consensus.publish_template(epoch, hash_body(self._membership.provide_body(epoch, 0)))

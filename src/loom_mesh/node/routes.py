@@ -11,6 +11,7 @@ from loom_mesh.network.messages import (
     AdmissionRefusal,
     Announcement,
     BlockTemplate,
+    BodyRequest,
     BroadcastRequest,
     BroadcastSubscription,
     ChainComparison,
@@ -28,6 +29,9 @@ from loom_mesh.network.messages import (
     LossQuery,
     LossReport,
     MembershipMessage,
+    OperationAnnouncement,
+    OperationPush,
+    OperationRequest,
     PieceMessage,
     Poll,
     PollReply,
@@ -37,7 +41,6 @@ from loom_mesh.network.messages import (
     SignatureQuery,
     SignatureReport,
     SlowdownRequest,
-    Submission,
     TaskQuery,
     TaskReport,
     TicketProof,
@@ -72,7 +75,7 @@ def _add_consensus_routes(
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
     router.add_route(Contribution, _get_vote_account, consensus)
     router.add_route(Acknowledgement, TrafficAccount.RETRY, consensus)
-    router.add_route(Proposal | BlockTemplate | BroadcastSubscription, None, consensus)
+    router.add_route(Proposal | BlockTemplate | BroadcastSubscription | BodyRequest, None, consensus)
     router.add_route(Announcement | BroadcastRequest, _get_certificate_account, consensus)
     router.add_route(ViewStatus, POLLING, consensus)
     router.add_route(
@@ -205,7 +208,9 @@ def _add_membership_routes(
         late_credit.handle_refusal(peer)
 
     membership = create_receiver(senders.match_submitter, handle_membership_message)
-    router.add_route(Submission | LeaveRequest | Claim | LatenessVote, MEMBERSHIP, membership)
+    router.add_route(OperationPush, None, membership)
+    router.add_route(OperationAnnouncement | OperationRequest, MEMBERSHIP, membership)
+    router.add_route(LeaveRequest | Claim | LatenessVote, MEMBERSHIP, membership)
     router.add_route(TicketProof, None, create_receiver(senders.match_any, services.tickets.handle_proof))
     router.add_route(AdmissionRefusal, None, create_receiver(senders.match_contact, handle_refusal), membership)
     router.add_route(InvitationQuery, None, create_receiver(senders.match_any, services.tickets.handle_query))

@@ -78,7 +78,8 @@ class Services:
         membership_log = read_membership_log(archive)
         self._membership_store = MembershipStore(self.writer, membership_log)
         applicant = Applicant(settings.name, settings.ticket, self.create_initial_profile())
-        self.membership = Membership(outbox, local, applicant, membership_log)
+        self.consensus = ConsensusService(outbox, local, transport.list_contacts, self._find_certificate)
+        self.membership = Membership(outbox, local, self.consensus.broadcast, applicant, membership_log)
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)
         self.auditor = Auditor(outbox, local, learner, archive)
@@ -89,7 +90,6 @@ class Services:
         self.reporter = StatusReporter(outbox, local, transport, settings, ledger, self.votes, self.sync.weights)
         for epoch in membership_log.results:
             self.reporter.record_task(epoch, None)
-        self.consensus = ConsensusService(outbox, local, transport.list_contacts, self._find_certificate)
         self.effects.subscribe(WriteValues, self._write_values)
         self.effects.subscribe(WriteMembershipLog, lambda effect: self._membership_store.write_log(effect.log))
         self.effects.subscribe(StorageFailed, self._handle_storage_error)

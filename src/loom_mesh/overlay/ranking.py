@@ -1,20 +1,23 @@
-"""Orders the registry for the broadcast tree. The order changes little within an era, so its edges stay open.
+"""Orders the registry for the broadcast tree. Each account keeps its key for many epochs, so the edges stay open.
 
-A few public nodes come first, the core, since every origin must reach them. Fast nodes that can punch holes follow,
-because public nodes also aggregate votes and supply all nodes that cannot.
+A few public nodes come first, the core: every origin can reach them, and they upload little else. Fast nodes that can
+punch holes follow, because public nodes supply all nodes that cannot.
 """
 
 import functools
-from collections.abc import Mapping
+import math
+import random
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Profile
+from loom_mesh.chain.tree_keys import draw_tree_keys
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_CORE_SIZE = 8
 MIN_FAN_OUT = 4
+MIN_DRIFT_RANKS = 4
 # Shares of the planned uplink rate.
 FAST_UPLINK_SHARE = 0.9
 MIN_RELAY_UPLINK_SHARE = 0.6
@@ -25,7 +28,9 @@ def _is_slower(profile: Profile, bytes_per_second: float) -> bool:
 
 
 class Ranking:
-    def __init__(self, profiles: Mapping[int, Profile], planned_bytes_per_second: float, seed: bytes) -> None:
+    def __init__(self, profiles: Mapping[int, Profile], planned_bytes_per_second: float, keys: Sequence[int]) -> None:
+        """`keys` is indexed by node id."""
+
         def classify_node(node_id: int) -> tuple[bool, ...]:
             profile, reachability = profiles[node_id], profiles[node_id].reachability
             return (
@@ -36,19 +41,18 @@ class Ranking:
                 not is_public(reachability) and _is_slower(profile, FAST_UPLINK_SHARE * planned_bytes_per_second),
             )
 
-        order = sorted(shuffle_nodes(list(profiles), "broadcast", seed), key=classify_node)
+        order = sorted(profiles, key=lambda node_id: (classify_node(node_id), keys[node_id]))
         self._profiles, count = profiles, len(order)
         self.public_nodes = [node_id for node_id in order if is_public(profiles[node_id].reachability)] or order
         # The core outnumbers a tenth of the registry, or is very unlikely to lie within one.
-        core_size = min(MAX_CORE_SIZE // (1 if 2 * len(self.public_nodes) < count else 2), 2 + count // 10)
-        self.core = self.public_nodes[:core_size]
+        is_mostly_public = 2 * len(self.public_nodes) >= count
+        self.core = self.public_nodes[: min(MAX_CORE_SIZE // (2 if is_mostly_public else 1), 2 + count // 10)]
         order = list(dict.fromkeys(self.core + order))
         self._relays = [node_id for node_id in order if not classify_node(node_id)[0]] or order
         self.ranks = {node_id: rank for rank, node_id in enumerate(order)}
         self._public_ranks = {node_id: rank for rank, node_id in enumerate(self.public_nodes)}
         self._relay_fan_out = max(1, min(MIN_FAN_OUT, len(self._relays) / len(self.core) - 1))
-        # Where few nodes are public, the core also aggregates most votes.
-        self._core_fan_out = min(self._relay_fan_out, MIN_FAN_OUT / (2 if 2 * len(self.public_nodes) < count else 1))
+        self._core_fan_out = min(self._relay_fan_out, MIN_FAN_OUT / (1 if is_mostly_public else 2))
         self._leaf_fan_out = (count - len(self._relays)) / len(self.public_nodes)
 
     def count_children(self, node_id: int | None) -> float:
@@ -61,21 +65,43 @@ class Ranking:
         core_size = len(self.core)
         return core_size + min(rank, core_size) * self._core_fan_out + max(0, rank - core_size) * self._relay_fan_out
 
+    def can_connect(self, first: int, second: int) -> bool:
+        profiles = self._profiles.get(first), self._profiles.get(second)
+        return (
+            first != second
+            and profiles[0] is not None
+            and profiles[1] is not None
+            and can_connect(profiles[0].reachability, profiles[1].reachability)
+        )
+
     def list_nearest_sources(self, node_id: int, count: int) -> list[int]:
         """Return up to `count` nodes from which the registered `node_id` should receive, the nearest first."""
         nodes, center = self._locate_sources(node_id)
         indices = range(max(0, round(center) - 2 * count), min(len(nodes), round(center) + 2 * count))
-        own = self._profiles[node_id].reachability
         nearest = [nodes[index] for index in sorted(indices, key=lambda index: abs(index - center))]
-        connectable = [node for node in nearest if can_connect(own, self._profiles[node].reachability)]
-        return [node for node in connectable or self.core if node != node_id][:count]
+        connectable = [node for node in nearest if self.can_connect(node_id, node)]
+        return [node for node in connectable or self.public_nodes if node != node_id][:count]
+
+    def draw_source(self, node_id: int, generator: random.Random) -> int | None:
+        """Return a node of about the level of the nearest sources. No attacker can take its place in advance."""
+        nodes, center = self._locate_sources(node_id)
+        if nodes is self._relays:
+            nodes = nodes[max(0, int(center / 2)) : min(self.ranks[node_id], int(2 * center) + len(self.core))]
+        source = generator.choice(nodes) if nodes and node_id not in self.core else None
+        return source if source is not None and self.can_connect(node_id, source) else None
+
+    def is_within_drift(self, subscriber: int, source: int) -> bool:
+        """Return whether an edge may stay although joins and departures have shifted the ranks."""
+        nodes, center = self._locate_sources(subscriber)
+        max_distance = MIN_DRIFT_RANKS + min(math.sqrt(len(nodes)), center / 4 if nodes is self._relays else math.inf)
+        return self.can_connect(subscriber, source) and self.measure_distance(subscriber, source) <= max_distance
 
     def measure_distance(self, subscriber: int, source: int) -> float:
         """Return how many ranks `source` lies from the first choice of `subscriber`."""
         if subscriber not in self.ranks:
             return len(self.ranks)
         nodes, center = self._locate_sources(subscriber)
-        return abs((self.ranks if nodes is self._relays else self._public_ranks).get(source, 0) - center)
+        return abs((self.ranks if nodes is self._relays else self._public_ranks).get(source, len(self.ranks)) - center)
 
     def _locate_sources(self, node_id: int) -> tuple[list[int], float]:
         rank = self.ranks[node_id]
@@ -102,4 +128,4 @@ def rank_nodes(local: LocalState) -> Ranking:
 def _create_ranking(key: _CacheKey) -> Ranking:
     state = key.local.state
     profiles = {node_id: state.accounts[node_id].profile for node_id in state.registry}
-    return Ranking(profiles, key.local.plan.uplink_bytes_per_second, state.assignments[0].era.seed)
+    return Ranking(profiles, key.local.plan.uplink_bytes_per_second, draw_tree_keys(state, "broadcast"))

@@ -9,16 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.admission import create_invitation, create_ticket
-from loom_mesh.chain.records import Identity, Join, Kind, Presence, Profile, Topic
+from loom_mesh.chain.records import Block, Identity, Join, Kind, Presence, Profile, Topic
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT
+from loom_mesh.chain.transition import hash_body
 from loom_mesh.chain.vote_tree import MAX_FLAT_SIZE
 from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
 from loom_mesh.membership.machine import Membership
+from loom_mesh.membership.pool import OperationPool
 from loom_mesh.membership.registration import Applicant, create_registration
-from loom_mesh.membership.relay import RegistrationFilter
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import InvitationQuery, Poll, PollReply, Submission, TicketProof
+from loom_mesh.network.messages import InvitationQuery, OperationPush, Poll, PollReply, Proposal, TicketProof
 from loom_mesh.node.assembler import BlockAssembler
+from loom_mesh.overlay.broadcast import get_signed_content
 from loom_mesh.sync.catch_up import admission
 from loom_mesh.sync.catch_up.admission import MAX_KEYS_PER_CREDENTIAL
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -79,7 +81,14 @@ class PublishBodyEarly(Behavior):
     def handle_tick(self):
         exchange = self.core.exchange.epochs.get(self.context.state.assignments[-1].epoch)
         if exchange and exchange.assignment.get_leader(1) == self.context.node_id:
-            self.context.clock.call_later(2, lambda: exchange.bodies.provide_body(1, self.core.membership.select_body))
+            self.context.clock.call_later(2, lambda: self._publish_proposal(exchange.assignment.epoch))
+
+    def _publish_proposal(self, epoch):
+        body = self.core.membership.provide_body(epoch, 1)
+        block = Block(epoch, 1, b"", bytes(48), hash_body(body), b"", bytes(32), bytes(32), b"", b"")
+        proposal = Proposal(1, block, b"", body)
+        proposal = replace(proposal, signature=self.context.sign_vote(*get_signed_content(proposal)))
+        self.context.send_message(self.context.state.registry, proposal)
 
 
 def test_leader_of_a_later_view_does_not_select_the_body_of_an_honest_leader(start_attack):
@@ -166,10 +175,13 @@ def test_join_passes_relays_that_receive_two_hostile_joins_first_in_every_epoch(
 
     def use_relay_quota(membership):
         start_epoch(membership)
-        state = membership._local.state
-        membership._filter = membership._filter or RegistrationFilter(membership._local, state)
-        for key in keys:  # They reach no leader, so the same admissions serve in every epoch.
-            membership._filter.select_receivers(key.transport_key, create_join(simulation, key, state.epoch), [])
+        state, gossip = membership._local.state, membership._gossip
+        with monkeypatch.context() as patch:  # They reach no leader, so the same admissions serve in every epoch.
+            patch.setattr(gossip, "_forwarded", {})
+            patch.setattr(gossip, "_waiting", OperationPool())
+            patch.setattr(gossip, "_push_operation", lambda *_: None)
+            for key in keys:
+                gossip.handle_operation(key.transport_key, create_join(simulation, key, state.epoch))
 
     monkeypatch.setattr(Membership, "start_epoch", use_relay_quota)
     assert simulation.run_to_epoch(1)
@@ -186,12 +198,12 @@ def test_joins_that_would_expire_before_their_block_take_no_room_in_it(start_att
         submitted_epoch = 0
 
         def accept_inbound(self, peer, message):
-            return not isinstance(message, Submission)
+            return not isinstance(message, OperationPush)
 
         def handle_tick(self):
             state = self.context.state
             for key in keys if state.epoch > self.submitted_epoch else ():
-                message = Submission(create_join(simulation, key, state.epoch + 1 - RECENT_EPOCH_COUNT))
+                message = OperationPush(create_join(simulation, key, state.epoch + 1 - RECENT_EPOCH_COUNT))
                 self.context.send_message([state.assignments[1].leader], message)
             self.submitted_epoch = state.epoch
 

@@ -11,7 +11,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Contribution, Message, ResultVote, Submission
+from loom_mesh.network.messages import Contribution, Message, OperationPush, ResultVote
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -107,4 +107,4 @@ class OperationSender(Behavior):
         if node_id is not None and self._submitted_epoch < state.epoch:
             self._submitted_epoch = state.epoch
             for operation in self.create_operations(node_id):
-                self.context.send_message([state.next_leader], Submission(operation))
+                self.context.send_message([state.next_leader], OperationPush(operation))

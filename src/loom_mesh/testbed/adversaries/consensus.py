@@ -13,7 +13,7 @@ from loom_mesh.consensus.proposals import expand_proposal
 from loom_mesh.exchange.channel import PARENT_GRACE
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import Contribution, Message, Proposal, Submission
+from loom_mesh.network.messages import Contribution, Message, OperationPush, Proposal
 from loom_mesh.overlay.broadcast import create_announcement
 from loom_mesh.testbed.adversaries.behavior import Behavior
 
@@ -43,7 +43,7 @@ class ProposeEmptyBlock(Behavior):
         beacon_signature = context.key.sign_message(build_beacon_message(context.run_id, block.epoch))
         block = replace(block, view=message.view, beacon_signature=beacon_signature)
         signature = context.sign_vote(Topic(Kind.PROPOSE, block.epoch, message.view), hash_block(block))
-        return [replace(message, block=block, signature=signature)]
+        return [replace(message, block=block, signature=signature, outline=())]
 
     def _build_empty_block(self, block: Block) -> Block:
         if self._empty_block is None or self._empty_block.epoch != block.epoch:
@@ -130,7 +130,7 @@ class Censor(Behavior):
     """As collector or leader, discards the signatures and operations of honest nodes."""
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
-        return not isinstance(message, Contribution | Submission) or self.is_colluder(peer)
+        return not isinstance(message, Contribution | OperationPush) or self.is_colluder(peer)
 
 
 class EvictHonestNodes(Behavior):
@@ -139,6 +139,6 @@ class EvictHonestNodes(Behavior):
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
         if isinstance(message, Contribution) and message.topic.kind == Kind.HEARTBEAT:
             return self.is_colluder(peer) or self.draw_shared_integer(VICTIM_DIVISOR, peer.transport_key) > 0
-        if isinstance(message, Submission) and isinstance(message.operation, Attendance | Presence):
+        if isinstance(message, OperationPush) and isinstance(message.operation, Attendance | Presence):
             return self.is_colluder(peer)
         return True

@@ -12,7 +12,7 @@ from loom_mesh.exchange.epoch_exchange import BodyDue
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import Message, Submission, decode_message
+from loom_mesh.network.messages import Message, OperationPush, decode_message
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, JobQueue, NodeSettings, Result
 from loom_mesh.node.trainer import TaskFinished
@@ -126,7 +126,7 @@ class HostileCore(NodeCore):
             self._honest_environment.jobs.submit_job(queue, job, on_done)
 
     def _reports_colluder(self, message: Message | bytes) -> bool:
-        if not (isinstance(message, Submission) and isinstance(message.operation, Equivocation | FalseResult)):
+        if not (isinstance(message, OperationPush) and isinstance(message.operation, Equivocation | FalseResult)):
             return False
         name = self.tip.state.accounts[message.operation.node_id].identity.name
         return name in (self.settings.name, *self._adversary_config.colluder_names)

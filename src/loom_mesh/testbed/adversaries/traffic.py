@@ -32,10 +32,10 @@ from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import (
     Contribution,
     Message,
+    OperationPush,
     Poll,
     PollReply,
     SlowdownRequest,
-    Submission,
     ViewStatus,
 )
 from loom_mesh.node.environment import create_transport_limits
@@ -181,7 +181,7 @@ class SendInvalidSignatures(Behavior):
             messages: list[Message] = [
                 Certificate(topic, digest, aggregate),
                 Contribution(topic, digest, 0, index, replace(aggregate, signers=b"\1")),
-                Submission(Attendance(assignment.epoch, aggregate)),
+                OperationPush(Attendance(assignment.epoch, aggregate)),
             ]
             context.send_message(
                 [choose((state.next_leader, *assignment.relays[:FLOOD_VICTIM_COUNT]))], choose(messages)

@@ -4,12 +4,12 @@ import functools
 from collections.abc import Callable
 
 from loom_mesh.chain.records import Certificate
-from loom_mesh.exchange.channel import BODY_STREAM, is_attestation_stream
+from loom_mesh.exchange.channel import is_attestation_stream
 from loom_mesh.network import lookup_datagrams, wire
-from loom_mesh.network.chunks import Chunk, ChunkRequest
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address
-from loom_mesh.network.messages import Contribution, Message, Submission, decode_message
+from loom_mesh.network.messages import Contribution, Message, OperationPush, decode_message
 from loom_mesh.network.pacer import OutboundMessage
 from loom_mesh.network.path_messages import decode_path_message
 
@@ -21,12 +21,11 @@ def classify_payload(payload: bytes) -> tuple[str, Message | None]:
     match message:
         case Certificate() | Contribution():
             label += f" {message.topic.kind.name.lower()}"
-        case Chunk(key) if key.stream >= BODY_STREAM:
-            is_attestation = is_attestation_stream(key.stream)
-            label += " body" if key.stream == BODY_STREAM else " attestation" if is_attestation else " part"
+        case Chunk(key) if key.stream >= FIRST_EXCHANGE_STREAM:
+            label += " attestation" if is_attestation_stream(key.stream) else " part"
         case ChunkRequest():
             label += f" {message.action.name.lower()}"
-        case Submission():
+        case OperationPush():
             label += f" {type(message.operation).__name__}"
     return label, message
 

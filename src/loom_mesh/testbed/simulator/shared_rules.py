@@ -3,12 +3,12 @@
 import functools
 import weakref
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar, cast
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import BlockContent, Certificate
+from loom_mesh.chain.records import BlockContent, Body, Certificate
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -66,6 +66,10 @@ class SharedRules(ChainRules):
 
     def create_verifier(self, state: ChainState) -> Verifier:
         return SharedVerifier(self.genesis.run_id, self.scheme, state.accounts, self._verdicts)
+
+    def apply_bodies(self, state: ChainState, bodies: Iterable[Body]) -> ChainState:
+        key = state.block_hash, tuple(bodies)
+        return self._successors.get_result(key, functools.partial(super().apply_bodies, state, key[1]))
 
     def apply_block(self, parent: ChainState, content: BlockContent) -> ChainState:
         process, apply = self._scheduler.running_clock, functools.partial(super().apply_block, parent, content)

@@ -1,0 +1,322 @@
+"""Spreads single operations to all nodes over the edges of the broadcast tree, so that leaders need no edges.
+
+An operation climbs from its author to the core, and descends from every node that it passes. Parents and children get
+it pushed. The other neighbors get its id later, and request it if a relay has dropped it.
+
+A node forwards an operation only if it still changes the state after all that the node has forwarded before, so
+duplicated reports collapse into one. It forwards about one body per epoch, of which each class has a guaranteed share.
+The rest waits for a draw in the next epoch, so sending first blocks nobody.
+"""
+
+import functools
+import random
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from loom_mesh.chain.absence import find_cancelled_misses
+from loom_mesh.chain.operations import StateEditor
+from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
+from loom_mesh.chain.records import Body, Declaration, Operation, Presence
+from loom_mesh.chain.state import ChainState
+from loom_mesh.crypto.signatures import FailureCounter
+from loom_mesh.membership.pool import (
+    RETAINED_EPOCH_COUNT,
+    OperationPool,
+    is_expiring,
+    is_redundant_presence,
+    sort_by_priority,
+)
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Priority
+from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
+from loom_mesh.overlay.bodies import derive_operation_id
+from loom_mesh.overlay.broadcast import REQUEST_DELAY_HOPS, REQUEST_TIMEOUT_HOPS, Broadcast
+from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+REPEAT_EPOCHS = 2  # An author repeats an operation after this many blocks, and it then spreads again.
+GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
+# Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
+TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.3, 1.2, 1 / 6
+HONEST_ROOT_COUNT = 5  # Of eight, if all attackers are public.
+MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
+UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
+MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
+MAX_OMISSION_COUNT = 3  # A parent is replaced once other sources have supplied this many more operations than it.
+ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about one announcement per epoch.
+SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
+
+
+@dataclass
+class _Forwarded:
+    operation: Operation
+    epoch: int
+    is_climbing: bool
+    holders: set[int | None]  # The peers that have sent, received or announced it.
+    informed: set[int] = field(default_factory=set)  # They got its id, and may request it once.
+    is_pending: bool = True  # No known block makes it redundant.
+
+
+class _Quota:
+    def __init__(self) -> None:
+        self._spent_bytes: Counter[Hashable] = Counter()
+
+    def has_room(self, operation_class: Hashable, limit_bytes: float) -> bool:
+        is_guaranteed = self._spent_bytes[operation_class] < GUARANTEED_SHARE * limit_bytes
+        return is_guaranteed or (operation_class != REDUNDANT_CLASS and self.count_bytes() < limit_bytes)
+
+    def count_bytes(self) -> int:
+        return self._spent_bytes.total()
+
+    def add_bytes(self, operation_class: Hashable, byte_count: int) -> None:
+        self._spent_bytes[operation_class] += byte_count
+
+
+def _classify_operation(state: ChainState, operation: Operation) -> Hashable:
+    if isinstance(operation, Presence) and find_cancelled_misses(state, operation):
+        return SUSPECT_CLASS
+    return REDUNDANT_CLASS if is_redundant_presence(state, operation) else type(operation)
+
+
+class OperationGossip:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        broadcast: Broadcast,
+        get_pending_state: Callable[[], ChainState],
+        generator: random.Random,
+    ) -> None:
+        """`get_pending_state` returns the state after the bodies that are named but not final."""
+        self._outbox, self._local, self._broadcast, self._timers = outbox, local, broadcast, Timers(outbox)
+        self._get_pending_state, self._random = get_pending_state, generator
+        self._forwarded: dict[bytes, _Forwarded] = {}  # By id.
+        self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
+        self._scheme = FailureCounter(local.rules.scheme)
+        self._editor: StateEditor | None = None  # The pending state with the forwarded operations.
+        self._quota, self._climbing_quota, self._uploaded_bytes = _Quota(), _Quota(), 0
+        self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
+        self._offers: dict[int, dict[bytes, None]] = {}  # The announced ids that this node lacks, by peer.
+        self._offer_counts: Counter[int] = Counter()
+        self._reordering_counts: Counter[bytes] = Counter()
+        self._request_deadlines: dict[bytes, float] = {}
+        self._omission_count = 0
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self._local, first_epoch = local, local.state.epoch - RETAINED_EPOCH_COUNT
+        self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
+        self._waiting.handle_finalization()
+        self._quota, self._climbing_quota, self._uploaded_bytes = _Quota(), _Quota(), 0
+        self._editor, now = None, self._outbox.time()
+        self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
+        self._forgers.clear()
+        self._offer_counts.clear()
+        self._reordering_counts.clear()
+
+    def reconsider_operations(self) -> None:
+        """The pending state or the quota has changed. Forward the waiting operations that fit now, in a drawn order."""
+        self._editor = None
+        self._waiting.shuffle_senders(self._random)
+        senders = {operation: key for key, operation in self._waiting.iterate_operations()}
+        for operation in sort_by_priority(self._get_pending_state(), list(senders)) if senders else ():
+            if not self._timers.is_scheduled(operation):
+                self._forward_operation(senders[operation], operation)
+        self._schedule_announcements()
+
+    def list_operations(self) -> list[Operation]:
+        waiting = (operation for _, operation in self._waiting.iterate_operations())
+        return [*(item.operation for item in self._forwarded.values()), *waiting]
+
+    def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
+        """Among operations of equal priority, those that have spread come first."""
+        self._waiting.shuffle_senders(self._random)
+        forwarded = [item.operation for item in self._forwarded.values()]
+        self._random.shuffle(forwarded)
+        forwarded += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
+        return self._waiting.select_body(self._local.rules, state, declarations, forwarded)
+
+    def submit_operation(self, operation: Operation, delay_seconds: float = 0) -> None:
+        """Spread an operation of this node, unless another node's version arrives within `delay_seconds`."""
+        key = self._local.key.transport_key
+        self._waiting.add_operation(key, operation)
+        if delay_seconds:
+            self._timers.schedule(operation, delay_seconds, functools.partial(self._forward_operation, key, operation))
+        else:
+            self._forward_operation(key, operation)
+
+    def handle_operation(self, sender_key: bytes, operation: Operation) -> None:
+        """An operation that a body names needs no forwarding, because the peers that lack it request it.
+
+        Declarations are unsigned, so only a leader may add them.
+        """
+        if self._broadcast.bodies.handle_operation(operation) or is_expiring(self._local.state, operation):
+            return
+        if not (isinstance(operation, Declaration) or self._forward_operation(sender_key, operation)):
+            self._waiting.add_operation(sender_key, operation)
+
+    def handle_announcement(self, sender: int, announcement: OperationAnnouncement) -> None:
+        neighbors = self._broadcast.get_neighbors()
+        if sender not in (*neighbors.sources, *neighbors.subscribers, *neighbors.substitutes):
+            return
+        for operation_id in announcement.operation_ids:
+            if item := self._forwarded.get(operation_id):
+                item.holders.add(sender)
+            elif self._offer_counts[sender] < MAX_REQUESTED_COUNT:
+                self._offer_counts[sender] += 1
+                self._offers.setdefault(sender, {})[operation_id] = None
+                self._schedule_request(sender, REQUEST_DELAY_HOPS)
+
+    def handle_request(self, sender: int, request: OperationRequest) -> None:
+        for item in filter(None, map(self._forwarded.get, request.operation_ids)):
+            is_allowed = item.is_climbing or self._uploaded_bytes < UPLOAD_FACTOR * self._get_planned_upload_bytes()
+            if is_allowed and sender in item.informed and sender not in item.holders:
+                self._push_operation(item, [sender])
+
+    def _get_planned_upload_bytes(self) -> int:
+        return self._broadcast.get_neighbors().fan_out * self._local.plan.body_bytes
+
+    def _compute_climbing_quota(self) -> float:
+        neighbors, local = self._broadcast.get_neighbors(), self._local
+        if local.node_id in neighbors.core:
+            return ROOTS_CLIMBING_QUOTA / min(len(neighbors.core), HONEST_ROOT_COUNT)
+        return max(MIN_CLIMBING_QUOTA, ROOTS_CLIMBING_QUOTA * (1 + len(neighbors.children)) / len(local.state.registry))
+
+    def _get_editor(self) -> StateEditor:
+        """A new editor updates `is_pending` of the forwarded operations."""
+        if self._editor is None:
+            state, items = self._get_pending_state(), {item.operation: item for item in self._forwarded.values()}
+            self._editor = StateEditor(self._local.rules.genesis, self._scheme, state)
+            for operation in sort_by_priority(state, list(items)):
+                items[operation].is_pending = self._editor.apply_operation(operation)
+        return self._editor
+
+    def _apply_operation(self, sender_key: bytes, operation: Operation) -> bool:
+        """The forwarded operations must not block one that a leader would prefer, such as a later Attendance."""
+        failure_count, state = self._scheme.failure_count, self._get_pending_state()
+        if self._get_editor().apply_operation(operation):
+            return True
+        pending = (item.operation for item in self._forwarded.values() if item.is_pending)
+        order = sort_by_priority(state, [*(item for item in pending if type(item) is type(operation)), operation])
+        is_preferred = order[-1] != operation and self._scheme.failure_count == failure_count
+        if not is_preferred or self._reordering_counts[sender_key] >= MAX_REORDERING_COUNT:
+            return False
+        self._reordering_counts[sender_key] += 1
+        editor = StateEditor(self._local.rules.genesis, self._scheme, state)
+        is_applied = list(map(editor.apply_operation, order[: order.index(operation) + 1]))[-1]
+        self._editor = None if is_applied else self._editor
+        return is_applied
+
+    def _is_above(self, node_id: int | None) -> bool:
+        neighbors = self._broadcast.get_neighbors()
+        return node_id in (neighbors.core if self._local.node_id in neighbors.core else neighbors.sources)
+
+    def _forward_operation(self, sender_key: bytes, operation: Operation) -> bool:
+        """Return False if `operation` has to wait."""
+        if sender_key in self._forgers:
+            return True
+        local, operation_id, neighbors = self._local, derive_operation_id(operation), self._broadcast.get_neighbors()
+        sender, known = local.state.find_node_id(sender_key), self._forwarded.get(operation_id)
+        if known and local.state.epoch < known.epoch + REPEAT_EPOCHS:
+            known.holders.add(sender)
+            self._waiting.remove_operation(sender_key, operation)
+            return True
+        is_climbing, quotas = not self._is_above(sender), [(self._quota, TOTAL_QUOTA * local.plan.body_bytes)]
+        if is_climbing:
+            quotas.append((self._climbing_quota, self._compute_climbing_quota() * local.plan.body_bytes))
+        operation_class = _classify_operation(self._get_pending_state(), operation)
+        if not all(quota.has_room(operation_class, limit) for quota, limit in quotas):
+            return False
+        self._get_editor()
+        failure_count = self._scheme.failure_count
+        if self._has_recent_version(operation) or not (
+            known.is_pending if known else self._apply_operation(sender_key, operation)
+        ):
+            if self._scheme.failure_count > failure_count and sender != local.node_id:
+                self._forgers.add(sender_key)
+                self._waiting.remove_sender(sender_key)
+                return True
+            return False
+        for quota, _ in quotas:
+            quota.add_bytes(operation_class, len(msgspec.msgpack.encode(operation)))
+        self._waiting.remove_operation(sender_key, operation)
+        holders: set[int | None] = {sender, *(node for node, ids in self._offers.items() if operation_id in ids)}
+        item = self._forwarded[operation_id] = _Forwarded(operation, local.state.epoch, is_climbing, holders)
+        if is_climbing:
+            is_own_suspect = operation_class == SUSPECT_CLASS and sender == local.node_id
+            self._push_operation(item, neighbors.parents, Priority.LIVENESS if is_own_suspect else Priority.GOSSIP)
+        has_room = self._uploaded_bytes < UPLOAD_FACTOR * self._get_planned_upload_bytes()
+        self._push_operation(item, neighbors.children if has_room else ())
+        self._schedule_announcements()
+        if sender is not None and not is_climbing:
+            self._record_delivery(sender, operation_id in self._request_deadlines)
+        return True
+
+    def _has_recent_version(self, operation: Operation) -> bool:
+        """Each repetition of a Presence is valid after the previous one."""
+        return isinstance(operation, Presence) and any(
+            isinstance(item.operation, Presence) and item.operation.node_id == operation.node_id
+            for item in self._forwarded.values()
+            if item.is_pending and self._local.state.epoch < item.epoch + REPEAT_EPOCHS
+        )
+
+    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], priority: Priority = Priority.GOSSIP) -> None:
+        receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
+        item.holders.update(receivers)
+        self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + len(msgspec.msgpack.encode(message)))
+        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP, priority)
+
+    def _record_delivery(self, source: int, is_requested: bool) -> None:
+        self._omission_count = max(0, self._omission_count + (1 if is_requested else -1))
+        if self._omission_count >= MAX_OMISSION_COUNT:
+            self._omission_count = 0
+            self._broadcast.replace_parent(source)
+
+    def _schedule_announcements(self) -> None:
+        """By then, a source has usually received the operation from the core."""
+        timing = self._local.timing
+        seconds = timing.estimate_phase_seconds(len(self._local.state.registry))
+        if self._forwarded:
+            self._timers.schedule("up", seconds, functools.partial(self._send_announcements, True))
+            seconds = max(seconds, ANNOUNCEMENT_DELAY_EPOCHS * timing.epoch_seconds)
+            self._timers.schedule("down", seconds, functools.partial(self._send_announcements, False))
+
+    def _send_announcements(self, is_upward: bool) -> None:
+        neighbors = self._broadcast.get_neighbors()
+        node_ids = neighbors.sources if is_upward else (*neighbors.subscribers, *neighbors.substitutes)
+        items = {key: item for key, item in self._forwarded.items() if item.is_climbing or not is_upward}
+        if node_ids and items:
+            self._get_editor()
+        for node_id in node_ids:
+            ids = [
+                key
+                for key, item in items.items()
+                if item.is_pending and node_id not in item.holders and node_id not in item.informed
+            ][:MAX_OPERATION_ID_COUNT]
+            for operation_id in ids:
+                items[operation_id].informed.add(node_id)
+            if ids:
+                self._outbox.send_message(
+                    [node_id], OperationAnnouncement(tuple(ids)), TrafficAccount.MEMBERSHIP, Priority.GOSSIP
+                )
+
+    def _schedule_request(self, node_id: int, hop_count: float) -> None:
+        request = functools.partial(self._send_request, node_id)
+        self._timers.schedule(("request", node_id), hop_count * self._local.timing.hop_seconds, request)
+
+    def _send_request(self, node_id: int) -> None:
+        """Request each operation from one announcer at a time, and from each at most once."""
+        now, known_ids = self._outbox.time(), set(map(derive_operation_id, self.list_operations()))
+        offered = [key for key in self._offers.pop(node_id) if key not in known_ids]
+        if self._is_above(node_id) and self._quota.count_bytes() >= TOTAL_QUOTA * self._local.plan.body_bytes:
+            return
+        if awaited := [key for key in offered if self._request_deadlines.get(key, now) > now]:
+            self._offers[node_id] = dict.fromkeys(awaited)
+            self._schedule_request(node_id, REQUEST_TIMEOUT_HOPS)
+        if ids := tuple(key for key in offered if key not in awaited)[:MAX_OPERATION_ID_COUNT]:
+            deadline = now + REQUEST_TIMEOUT_HOPS * self._local.timing.hop_seconds
+            self._request_deadlines.update(dict.fromkeys(ids, deadline))
+            self._outbox.send_message([node_id], OperationRequest(ids), TrafficAccount.MEMBERSHIP)
