@@ -156,3 +156,14 @@ def test_attacker_that_keeps_requesting_in_long_epochs_causes_no_overrun(request
     reason = "P5: its unanswered requests count against the receiver"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert violations == []
+
+
+@pytest.mark.slow
+def test_attackers_that_drain_credit_cause_no_overrun_and_no_stall():
+    adversary, run = AdversaryConfig(("drain_credit",)), RunConfig(mesh=MeshConfig(payload_bytes=8000))
+    config = SimulationConfig(node_count=64, run=run, hostile_fraction=0.15, adversary=adversary, **HOME_LINK_SETTINGS)
+    simulation = Simulation(config)
+    assert simulation.run_to_epoch(12)
+    monitor = simulation.monitor
+    assert monitor.records.sent_bytes_by_type["transport Grant"] > 0
+    assert monitor.records.violations == monitor.judge_progress().failures == []

@@ -53,6 +53,7 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "forge_merge_and_withhold": sketches.ForgeMergeAndWithhold,
     "forge_under_true_commitment": sketches.ForgeUnderTrueCommitment,
     "hoard_roles": withholding.HoardRoles,
+    "drain_credit": traffic.DrainCredit,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
 # Campaigns draw from these, so a change of the list would give every recorded seed another scenario.

@@ -1,5 +1,6 @@
 """Behaviors that send corrupt, misleading or excessive messages, only ever to members of their own run."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -19,6 +20,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.exchange.channel import get_output_stream
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import (
     MAX_LEASE_LENGTH,
     Chunk,
@@ -48,6 +50,8 @@ MAX_FLOOD_MESSAGES_PER_TICK = 256
 DRAINED_SERVERS_PER_TICK = 8
 INVALID_MESSAGES_PER_TICK = 16
 PADDING_HEADER_BYTES = 8
+DRAIN_MESSAGE_BYTES = 800
+DRAINED_QUOTA_SHARE = 0.75  # The rest is for headers and for the attacker's usual messages.
 
 
 class CorruptData(Behavior):
@@ -152,6 +156,31 @@ class DrainLeases(Behavior):
         output = context.random.choice(assignment.era.exchange.topology.delta_outputs)
         lease = ChunkLease(ChunkKey(get_output_stream(output), assignment.epoch), MAX_LEASE_LENGTH)
         context.send_message([context.random.choice(assignment.registry)], lease)
+
+
+class DrainCredit(Behavior):
+    """Uses up the credit of a few public nodes with urgent but useless messages, which stay below the flood quota.
+
+    It obeys revocations, so P5 covers its bytes. All colluders address the same victims in an epoch.
+    """
+
+    def initialize_state(self) -> None:
+        self._window_index, self._sent_bytes = -1, Counter[int]()
+
+    def handle_tick(self) -> None:
+        context, transport = self.context, self.context.transport
+        if self._window_index != transport.budget.window_index:
+            self._window_index, self._sent_bytes = transport.budget.window_index, Counter()
+        message = Chunk(ChunkKey(Stream.ENTRY, 0), bytes(DRAIN_MESSAGE_BYTES))
+        for victim in context.state.assignments[0].relays[:FLOOD_VICTIM_COUNT]:
+            peer = self.core.local.get_peer(victim)
+            if (
+                self._sent_bytes[victim] + DRAIN_MESSAGE_BYTES <= DRAINED_QUOTA_SHARE * context.plan.peer_quota_bytes
+                and transport.get_queued_bytes(Priority.BULK) < DRAIN_MESSAGE_BYTES
+                and not transport.is_throttled(peer.transport_key, TrafficAccount.CONSENSUS)
+            ):
+                self._sent_bytes[victim] += DRAIN_MESSAGE_BYTES
+                context.send_message([victim], message, Priority.BULK)
 
 
 class FillBlockBodies(OperationSender):
