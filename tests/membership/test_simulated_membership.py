@@ -226,7 +226,7 @@ def test_node_that_lacks_a_certified_block_in_a_spent_traffic_window_downloads_t
     budget, get_available_bytes = core.transport.budget, core.transport.budget.get_available_bytes
 
     def get_bytes_of_spent_window(account):
-        return 0 if account is TrafficAccount.RESYNC and not budget.is_resyncing else get_available_bytes(account)
+        return 0 if account is TrafficAccount.RESYNC and not budget.lag_epoch_count else get_available_bytes(account)
 
     monkeypatch.setattr(budget, "get_available_bytes", get_bytes_of_spent_window)
     drop_weight_chunks(monkeypatch, core)

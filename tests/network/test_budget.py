@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.network.budget import TrafficAccount, TrafficBudget
+from loom_mesh.network.budget import MIN_CREDIT_BYTES, TrafficAccount, TrafficBudget
 
 LIMIT_BYTES, CAP_BYTES = 100_000, 105_000
 
@@ -15,10 +15,7 @@ def counters():
 
 @pytest.fixture
 def budget(counters):
-    budget = TrafficBudget(LIMIT_BYTES, counters)
-    for account in TrafficAccount:
-        budget.set_quota(account, 5000, 3000)
-    return budget
+    return TrafficBudget(LIMIT_BYTES, counters)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -39,20 +36,26 @@ def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counter
             case 3 if budget.find_closed_account() is None:
                 counters.received_bytes += byte_count
             case 4:
-                budget.fund_repairs()
+                budget.refill_upkeep()
         assert not is_spent or budget.count_window_bytes() + sum(reservations.values()) < CAP_BYTES
     assert 0.97 * LIMIT_BYTES < budget.count_window_bytes() + sum(reservations.values()) < CAP_BYTES
 
 
-def test_accounts_close_in_reverse_order_of_priority_whatever_their_quotas(budget, counters):
-    closed_accounts = {}
-    budget.set_headroom(10_000)
+def test_accounts_close_in_reverse_order_of_urgency_whatever_the_guarantee(budget, counters):
+    closed_accounts, budget.sync_guarantee_bytes = {}, LIMIT_BYTES
+    budget.set_view_reserve(20_000)
     for counters.sent_bytes in range(0, LIMIT_BYTES + 1, 500):
         closed_accounts[budget.find_closed_account()] = None
         is_open = [budget.get_available_bytes(account) > 0 for account in TrafficAccount]
         assert is_open == sorted(is_open, reverse=True)
     assert is_open[0] and not any(is_open[1:])
-    assert [account.name for account in closed_accounts if account] == ["EXCHANGE", "SYNC", "RETRY", "CONSENSUS"]
+    assert [account.name for account in closed_accounts if account] == [
+        "EXCHANGE",
+        "SYNC",
+        "RETRY",
+        "TRANSPORT",
+        "CONSENSUS",
+    ]
 
 
 def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
@@ -60,12 +63,12 @@ def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters
     assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
 
 
-def test_flood_beyond_the_quota_of_a_peer_leaves_each_bulk_account_exactly_its_quota(budget, counters):
+def test_flood_beyond_the_quota_of_a_peer_takes_nothing_from_any_account(budget, counters):
+    available_bytes = list(map(budget.get_available_bytes, TrafficAccount))
     counters.received_bytes = 10 * LIMIT_BYTES
-    budget.exclude_flood(10 * LIMIT_BYTES)
+    budget.exclude_dropped(10 * LIMIT_BYTES)
     assert budget.find_closed_account() is None
-    assert budget.try_spend(TrafficAccount.EXCHANGE, 5000)
-    assert not budget.try_spend(TrafficAccount.EXCHANGE, 1)
+    assert list(map(budget.get_available_bytes, TrafficAccount)) == available_bytes
 
 
 def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_sender(budget, counters):
@@ -73,7 +76,7 @@ def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_send
     for counters.received_bytes in range(0, LIMIT_BYTES, 500):
         if budget.find_closed_account() is TrafficAccount.CONSENSUS:
             break
-    assert counters.received_bytes == LIMIT_BYTES - budget.credit_bytes
+    assert counters.received_bytes == 0.975 * LIMIT_BYTES - budget.credit_bytes
 
 
 def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
@@ -81,16 +84,16 @@ def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
     assert budget.find_closed_account() is TrafficAccount.CONSENSUS
     assert not budget.try_spend(TrafficAccount.CONSENSUS, 100)
     counters.received_bytes += LIMIT_BYTES // 50
-    assert budget.find_closed_account() is TrafficAccount.RETRY
+    assert budget.find_closed_account() is TrafficAccount.TRANSPORT
     assert budget.try_spend(TrafficAccount.CONSENSUS, 100)
 
 
 @pytest.mark.parametrize("sent_bytes", [LIMIT_BYTES, 3 * LIMIT_BYTES])
 def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters, sent_bytes):
-    budget.set_headroom(10_000)
+    budget.set_view_reserve(20_000)
     counters.sent_bytes = sent_bytes
     budget.renew_window()
-    assert budget.get_available_bytes(TrafficAccount.CONSENSUS) == LIMIT_BYTES // 2
+    assert budget.get_available_bytes(TrafficAccount.CONSENSUS) == LIMIT_BYTES // 2 - MIN_CREDIT_BYTES
     assert 0 < budget.get_available_bytes(TrafficAccount.EXCHANGE) <= LIMIT_BYTES // 2 - 20_000
 
 
@@ -120,19 +123,28 @@ def test_lag_funds_only_downloads_of_a_resync(budget):
     assert budget.get_available_bytes(TrafficAccount.RESYNC) == resync_bytes + 3 * LIMIT_BYTES
 
 
-def test_exchange_quota_that_fills_the_window_blocks_neither_serving_nor_a_resync(budget):
-    budget.set_quota(TrafficAccount.SYNC, 9000, 0)
-    budget.set_quota(TrafficAccount.EXCHANGE, LIMIT_BYTES, 20_000)
+def run_windows(budget, counters, byte_counts):
+    for byte_count in byte_counts:
+        counters.sent_bytes += byte_count
+        budget.start_window()
+
+
+def test_serving_leaves_the_reserve_and_the_rest_of_a_usual_epoch(budget, counters):
+    budget.set_view_reserve(20_000)
+    run_windows(budget, counters, [50_000, 50_000, 90_000, 50_000, 10_000])
+    for counters.received_bytes, spare_bytes in ((0, 30_000), (50_000, 30_000), (60_000, 20_000)):
+        assert budget.get_available_bytes(TrafficAccount.SYNC) == budget.count_spare_bytes() == spare_bytes
+
+
+def test_served_bytes_do_not_count_as_usual_traffic(budget, counters):
+    for _ in range(5):
+        assert budget.try_spend(TrafficAccount.SYNC, 30_000)
+        run_windows(budget, counters, [50_000])
+    assert budget.count_spare_bytes() == LIMIT_BYTES - 20_000 - MIN_CREDIT_BYTES
+
+
+def test_exchange_that_fills_the_window_blocks_neither_serving_nor_a_resync(budget, counters):
+    run_windows(budget, counters, [LIMIT_BYTES] * 5)
+    budget.sync_guarantee_bytes = 9000
     assert budget.get_available_bytes(TrafficAccount.SYNC) == 9000
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == 5000
-    budget.is_resyncing = True
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES
-
-
-def test_repairs_raise_a_quota_once_per_window(budget, counters):
-    counters.sent_bytes = 50_000
-    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 5000
-    budget.fund_repairs()
-    assert budget.try_spend(TrafficAccount.EXCHANGE, 10_000)
-    budget.fund_repairs()
-    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 0
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES - MIN_CREDIT_BYTES

@@ -56,7 +56,7 @@ def test_credit_costs_no_byte_in_a_window_with_room(network):
 
 def test_revocation_stops_only_the_closed_accounts(network):
     sender, receiver = network.add_host(), network.add_host()
-    receiver.endpoint.budget.set_headroom(20_000)
+    receiver.endpoint.budget.set_view_reserve(40_000)
     receiver.endpoint.sent_bytes = int(0.75 * receiver.limits.window_limit_bytes)
     assert send_requests(sender, receiver, TrafficAccount.EXCHANGE, 10) == 2
     assert send_requests(sender, receiver, TrafficAccount.POLLING, 10) == 10
@@ -79,7 +79,7 @@ def test_reply_and_commit_certificate_need_no_credit(revoked_pair):
 @pytest.mark.parametrize("account", [TrafficAccount.CONSENSUS, TrafficAccount.EXCHANGE])
 def test_lagging_receiver_gets_one_window_of_bytes_from_many_senders(network, account):
     receiver, senders = network.add_host(peer_quota_bytes=7000), [network.add_host() for _ in range(50)]
-    receiver.endpoint.budget.set_headroom(5000)
+    receiver.endpoint.budget.set_view_reserve(10_000)
     route_messages(receiver)
     for second in range(40):
         for sender in senders:
@@ -149,7 +149,7 @@ def test_any_short_datagram_of_a_restarted_receiver_is_a_grant(network, revoked_
     assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)
 
 
-@pytest.mark.parametrize(("epoch", "lag_epoch_count", "seconds"), [(2, 0, 0), (0, 3, 0), (0, 0, 120)])
+@pytest.mark.parametrize(("epoch", "lag_epoch_count", "seconds"), [(4, 0, 0), (0, 4, 0), (0, 0, 120)])
 def test_revocation_expires_if_the_grant_is_lost(network, revoked_pair, epoch, lag_epoch_count, seconds):
     sender, receiver = revoked_pair
     sender.endpoint.budget.start_window(epoch)

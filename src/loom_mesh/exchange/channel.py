@@ -18,7 +18,7 @@ from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
 from loom_mesh.chain.state import Era
-from loom_mesh.network.budget import Quota, TrafficAccount
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import ChunkServer, estimate_wire_bytes
@@ -81,7 +81,9 @@ class Channel:
     def __init__(self, outbox: Outbox, transport: Transport, local: LocalState) -> None:
         self.outbox, self.local, self._transport = outbox, local, transport
         account = TrafficAccount.EXCHANGE
-        self.resolver = Resolver(outbox, transport, account, self._get_peer, local.timing, self._count_download_reserve)
+        self.resolver = Resolver(
+            outbox, transport, TrafficAccount.DOWNLOAD, self._get_peer, local.timing, self._count_download_reserve
+        )
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
@@ -93,9 +95,9 @@ class Channel:
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
         self.deadline_factor = 1.0
-        self.repair_bytes, self._quota = 0, Quota(0, 0)
+        self.repair_bytes = 0
         self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
-        # Still expected besides the quota. Only the next epoch's usual transfers ignore them.
+        # Still expected of later epochs. Only the next epoch's usual transfers ignore them.
         self.count_later_inbound_bytes: Callable[[], int] = lambda: 0
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
@@ -131,10 +133,6 @@ class Channel:
         now, max_seconds = self.outbox.time(), MAX_TASK_RATIO * self.local.timing.task_seconds or math.inf
         self.task_samples.append(min(max_seconds, now - max(open_time, self._training_time)))
         self._training_time = now
-
-    def set_quota(self, quota: Quota) -> None:
-        self._quota = quota
-        self._transport.budget.set_quota(TrafficAccount.EXCHANGE, *quota)
 
     def is_in_window(self, epoch: int) -> bool:
         """Return whether the current traffic window has budgeted the delta of `epoch`."""
@@ -199,10 +197,7 @@ class Channel:
     ) -> None:
         """`is_named` means that a block names the chunk. Nodes near the roots of its tree ask `origin` too."""
         if route.key.index == self.local.state.epoch + 1 and route.key not in self._repaired_bytes:
-            # The bytes that were set aside for its push now pay for its request.
             self._repaired_bytes[route.key] = estimate_wire_bytes(route.max_bytes)
-            byte_count = min(self._repaired_bytes[route.key], self._quota.inbound_bytes)
-            self.set_quota(Quota(self._quota.outbound_bytes + byte_count, self._quota.inbound_bytes - byte_count))
         holders = self._list_holders(route)
         if origin is not None and self._is_among_first(route, ORIGIN_CLIENT_COUNT):
             holders.insert(0, origin)

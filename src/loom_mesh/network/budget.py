@@ -5,10 +5,11 @@ account may spend until that count reaches its level, and `FlowControl` revokes 
 lies above a level is thus the reserve of the more urgent accounts.
 """
 
-from collections import Counter
+import statistics
+from collections import Counter, deque
 from collections.abc import Callable, Hashable
 from enum import IntEnum, auto
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 
 class TrafficAccount(IntEnum):
@@ -16,18 +17,14 @@ class TrafficAccount(IntEnum):
 
     FINALITY = auto()  # Commit certificates, which start the next window. It needs no credit.
     CONSENSUS = auto()  # Proposals, votes, other certificates and heartbeats.
-    RETRY = auto()  # Repeated votes, and the timeouts of later rounds.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations on their way to a leader.
-    SYNC = auto()  # Serving nodes that are behind, and repair of old history. Others may use its unspent quota.
+    RETRY = auto()  # Repeated votes, and the timeouts of later rounds.
+    SYNC = auto()  # Serving nodes that are behind, and repair of old history. It gets its guarantee, or spare bytes.
     RESYNC = auto()  # This node's downloads while it is behind.
-    EXCHANGE = auto()  # Attestations, sketches and deltas.
-
-
-class Quota(NamedTuple):
-    outbound_bytes: int  # Sent, or requested by this node.
-    inbound_bytes: int  # The most that honest peers send without a request.
+    DOWNLOAD = auto()  # The sketches and deltas that this node requests, or that peers push to it.
+    EXCHANGE = auto()  # Its uploads of those.
 
 
 class TrafficCounters(Protocol):
@@ -37,137 +34,107 @@ class TrafficCounters(Protocol):
     def count_unsent_bytes(self) -> int: ...
 
 
-# Outbound and inbound shares of the limit, until `set_quota` replaces them.
-_DEFAULT_SHARES = {
-    TrafficAccount.CONSENSUS: (0.08, 0.12),
-    TrafficAccount.MEMBERSHIP: (0.02, 0.02),
-    TrafficAccount.POLLING: (0.02, 0.02),
-    TrafficAccount.TRANSPORT: (0.02, 0.02),
-}
-MAX_DEFAULT_QUOTA_BYTES = 20_000  # Control messages do not grow with the model.
-# The share of the reserve that an account leaves. The reserve is twice the headroom.
+# The share of the reserve for failed views that each account leaves.
 _RESERVE_SHARES = {
-    TrafficAccount.RETRY: 0.3,
     TrafficAccount.TRANSPORT: 0.3,
     TrafficAccount.POLLING: 0.3,
     TrafficAccount.MEMBERSHIP: 0.3,
+    TrafficAccount.RETRY: 0.5,
     TrafficAccount.SYNC: 0.7,
     TrafficAccount.RESYNC: 0.7,
+    TrafficAccount.DOWNLOAD: 0.7,
     TrafficAccount.EXCHANGE: 1.0,
 }
 # All further shares are of the limit.
 MAX_RESERVE_SHARE = 0.27
-SLACK_SHARE = 0.05  # From the limit to the cap. It is for FINALITY, and for bytes that are under way.
-FINALITY_SHARE = 0.04
+SLACK_SHARE = 0.05  # From the limit to the cap. It absorbs first contacts and keepalives.
+FINALITY_SHARE = 0.045  # The part of the slack that FINALITY may use.
+UPKEEP_LEVEL_SHARE = 0.025  # The part that grants and upkeep may use.
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
-MAX_CREDIT_SHARE = 0.15  # Many keys could otherwise close all accounts with one message each.
-REPAIR_SHARE = 0.1
-RENEWAL_SHARE = 0.5  # Per period of a pause, or missed epoch. P5 allows the whole cap for each.
+MAX_CREDIT_SHARE = 0.1  # Many keys could otherwise close all accounts with one message each.
+RENEWAL_SHARE = 0.5  # Per period of a stall, or missed epoch. P5 allows the whole cap for each.
 # Peers can make a node spend from these accounts, so each has a ceiling.
 _CEILING_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.15}
-UPKEEP_SHARE = 0.015
+_UPKEEP_SHARES = {TrafficAccount.TRANSPORT: 0.03, TrafficAccount.POLLING: 0.015}  # Per period.
 MAX_INBOUND_SHARE = 0.7  # In a window that has exceeded the cap, further unrequested bytes close no account.
+FIRST_USUAL_SHARE = 0.4  # Assumed for an epoch until windows have been measured.
+USUAL_SAMPLE_COUNT = 5
+MIN_CREDIT_BYTES = 4000
 
 
 class TrafficBudget:
     def __init__(self, limit_bytes: int, counters: TrafficCounters) -> None:
         self._limit_bytes, self._counters = limit_bytes, counters
-        self._quotas = {
-            account: Quota(*(min(MAX_DEFAULT_QUOTA_BYTES, int(share * limit_bytes)) for share in shares))
-            for account, shares in _DEFAULT_SHARES.items()
-        }
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
-        self._reserved_bytes = self._headroom_bytes = 0
-        self.is_resyncing = False  # The node takes no part in the exchange, so RESYNC may use what is kept for it.
-        self.window_index, self.epoch = -1, 0
+        self._reserved_bytes = self._view_reserve_bytes = 0
+        self._window_limit_bytes = limit_bytes  # With its renewals.
+        self._upkeep_bytes: dict[TrafficAccount, int] = {}
+        self._usual_samples = deque([int(FIRST_USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
+        self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
+        self.window_index = self.epoch = 0
         self.on_allowance: Callable[[], None] = lambda: None  # Called after each start and renewal of a window.
-        self.start_window()
+        self._reset_window()
 
     def start_window(self, epoch: int = 0) -> None:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
+        if not (self.is_extended() or self.lag_epoch_count):
+            self._usual_samples.append(self._count_usual_bytes())
         self.window_index, self.epoch = self.window_index + 1, epoch
-        self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
-        self._requested_bytes = self._flood_bytes = self._dropped_bytes = 0
-        self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
-        self.credit_bytes = 0  # What the known senders can still send before a revocation reaches them.
-        self._repair_quotas: dict[TrafficAccount, int] = {}
-        self._renewal_count, self._window_limit_bytes = 0, self._limit_bytes
-        self._upkeep_bytes: dict[TrafficAccount, int] = {}
-        self._spent_bytes: Counter[TrafficAccount] = Counter()
-        for account, byte_count in self._reservations.values():
-            self._spent_bytes[account] += byte_count
+        self._reset_window()
         self.on_allowance()
 
     def renew_window(self) -> None:
-        """Raise the limit and all quotas, so that `RENEWAL_SHARE` is free however full the window was."""
+        """Raise the limit, so that `RENEWAL_SHARE` is free however full the window was."""
         used_bytes = self._count_sent_bytes() + self._count_inbound_bytes()
         self._window_limit_bytes = max(self._window_limit_bytes, used_bytes) + int(RENEWAL_SHARE * self._limit_bytes)
-        self._renewal_count += 1
         self.on_allowance()
 
     def is_extended(self) -> bool:
-        return self._renewal_count > 0
+        return self._window_limit_bytes > self._limit_bytes
 
     def refill_upkeep(self) -> None:
-        """Fund a few polls and paths up to the level of FINALITY. A node needs them to learn of the next block."""
-        accounts = TrafficAccount.TRANSPORT, TrafficAccount.POLLING
-        self._upkeep_bytes = dict.fromkeys(accounts, int(UPKEEP_SHARE * self._limit_bytes))
+        """Fund a few polls and paths beyond their levels. A node needs them to learn of the next block."""
+        self._upkeep_bytes = {account: int(share * self._limit_bytes) for account, share in _UPKEEP_SHARES.items()}
 
-    def fund_repairs(self) -> None:
-        """Once per window, raise the quotas of the bulk accounts. A missing part can be what fails the views."""
-        self._repair_quotas = self._repair_quotas or {
-            account: self._spent_bytes[account] + int(REPAIR_SHARE * self._limit_bytes) for account in TrafficAccount
-        }
-
-    def exclude_flood(self, byte_count: int) -> None:
-        """A peer has sent `byte_count` bytes that no honest one would, so P5 does not cover them."""
-        self._flood_bytes += byte_count
+    def set_view_reserve(self, byte_count: int) -> None:
+        """Keep `byte_count` free of the exchange, for views that may fail."""
+        self._view_reserve_bytes = min(byte_count, int(MAX_RESERVE_SHARE * self._limit_bytes))
 
     def exclude_dropped(self, byte_count: int) -> None:
-        """The endpoint has dropped `byte_count` received bytes. Anyone can send such bytes, so no account pays."""
-        self._dropped_bytes += byte_count
+        """No account pays for `byte_count` received bytes that were dropped, or that no honest peer would send."""
+        self._excluded_bytes += byte_count
 
     def exclude_relayed(self, byte_count: int) -> None:
         """This node has received `byte_count` bytes for another one, and forwards them. No account pays."""
         self._start_sent_bytes += byte_count
         self._start_received_bytes += byte_count
 
-    def set_quota(self, account: TrafficAccount, outbound_bytes: int, inbound_bytes: int) -> None:
-        """Set what `account` is guaranteed in this window and in later ones."""
-        self._quotas[account] = Quota(outbound_bytes, inbound_bytes)
-
-    def set_headroom(self, byte_count: int) -> None:
-        """Keep `byte_count` free of bulk transfers, for views that may fail."""
-        self._headroom_bytes = byte_count
-
     def count_window_bytes(self) -> int:
         return self._count_sent_bytes() + self._counters.received_bytes - self._start_received_bytes
 
     def find_closed_account(self) -> TrafficAccount | None:
         """Return the first account for which peers get no credit. They get none for any later one either."""
-        free_bytes = self._count_free_bytes()
+        free_bytes = self._count_free_bytes() - int(REVOCATION_SHARE * self._limit_bytes)
         if free_bytes <= self._count_credit_bytes():
-            return TrafficAccount.RETRY if self._is_over_cap() else TrafficAccount.CONSENSUS
-        free_bytes -= int(REVOCATION_SHARE * self._limit_bytes)
-        if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE):
+            return TrafficAccount.TRANSPORT if self._is_over_cap() else TrafficAccount.CONSENSUS
+        if free_bytes > self._view_reserve_bytes:
             return None
         return next(account for account in _RESERVE_SHARES if free_bytes <= self._get_reserve_bytes(account))
 
     def get_available_bytes(self, account: TrafficAccount) -> int:
         byte_count = self._count_regular_bytes(account)
         if byte_count < (upkeep_bytes := self._upkeep_bytes.get(account, 0)):
-            byte_count = max(byte_count, min(upkeep_bytes, self._count_regular_bytes(TrafficAccount.FINALITY)))
+            byte_count = max(byte_count, min(upkeep_bytes, self._count_upkeep_room_bytes()))
         return max(0, byte_count)
 
     def count_spare_bytes(self) -> int:
-        """Return what SYNC could spend without a quota."""
-        free_bytes = self._count_free_bytes()
-        reserve_bytes = self._get_reserve_bytes(TrafficAccount.SYNC)
-        return min(free_bytes - reserve_bytes, self._count_unclaimed_bytes(TrafficAccount.SYNC, free_bytes))
+        """Return what remains below the level of EXCHANGE once this window has had the traffic of a usual one."""
+        expected_bytes = max(0, statistics.median_high(self._usual_samples) - self._count_usual_bytes())
+        return self._count_free_bytes() - self._get_reserve_bytes(TrafficAccount.EXCHANGE) - expected_bytes
 
     def get_spent_share(self, account: TrafficAccount) -> float:
         """`account` must have a ceiling."""
-        return self._spent_bytes[account] / self._get_ceiling_bytes(account)
+        return self._spent_bytes[account] / (_CEILING_SHARES[account] * self._window_limit_bytes)
 
     def get_limit_bytes(self) -> int:
         return self._window_limit_bytes
@@ -182,9 +149,10 @@ class TrafficBudget:
         return True
 
     def try_spend_grant(self, byte_count: int) -> bool:
-        """TRANSPORT pays, up to the level of FINALITY. Beyond the cap its ceiling applies, which bounds a flood."""
-        account = TrafficAccount.TRANSPORT if self._is_over_cap() else TrafficAccount.FINALITY
-        is_spent = byte_count <= self._count_regular_bytes(account)
+        """TRANSPORT pays, beyond its level. Beyond the cap its ceiling applies, which bounds the replies to a flood."""
+        if self._is_over_cap():
+            return self.try_spend(TrafficAccount.TRANSPORT, byte_count)
+        is_spent = byte_count <= self._count_upkeep_room_bytes()
         self._spent_bytes[TrafficAccount.TRANSPORT] += is_spent * byte_count
         return is_spent
 
@@ -205,69 +173,70 @@ class TrafficBudget:
             self._spent_bytes[account] += received_bytes - byte_count
             self._requested_bytes += received_bytes
 
+    def _reset_window(self) -> None:
+        self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
+        self._window_limit_bytes, self._requested_bytes, self._excluded_bytes = self._limit_bytes, 0, 0
+        self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
+        self.credit_bytes = 0  # What the known senders can still send before a revocation reaches them.
+        self._upkeep_bytes = {}
+        self._spent_bytes: Counter[TrafficAccount] = Counter()
+        for account, byte_count in self._reservations.values():
+            self._spent_bytes[account] += byte_count
+
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
-        free_bytes, credit_bytes = self._count_free_bytes(), self._count_credit_bytes()
+        """Return what `account` can spend besides the upkeep."""
         if account <= TrafficAccount.CONSENSUS and self._is_over_cap():
-            return self.get_limit_bytes() - self._spent_bytes[account]
-        if account is TrafficAccount.FINALITY:
-            return free_bytes + int(FINALITY_SHARE * self._limit_bytes)
-        if account is TrafficAccount.CONSENSUS:
-            return free_bytes - max(0, credit_bytes - int(REVOCATION_SHARE * self._limit_bytes))
-        if account is TrafficAccount.RESYNC:
-            free_bytes += max(0, self._get_lag_bytes() - self._spent_bytes[account])
-        level_bytes = free_bytes - max(credit_bytes, self._get_reserve_bytes(account))
-        return min(level_bytes, self._get_share_bytes(account, free_bytes))
+            return self._window_limit_bytes - self._spent_bytes[account]
+        free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
+        match account:
+            case TrafficAccount.SYNC:
+                unspent_bytes = self.sync_guarantee_bytes - self._spent_bytes[account]
+                return min(free_bytes, max(unspent_bytes, self.count_spare_bytes()))
+            case TrafficAccount.RESYNC:
+                return free_bytes + max(0, self._get_lag_bytes() - self._spent_bytes[account])
+        ceiling_bytes = int(_CEILING_SHARES.get(account, 1) * self._window_limit_bytes)
+        return min(free_bytes, ceiling_bytes - self._spent_bytes[account])
 
-    def _count_credit_bytes(self) -> int:
-        return min(self.credit_bytes, int(MAX_CREDIT_SHARE * self._limit_bytes))
-
-    def _get_lag_bytes(self) -> int:
-        return max(0, (1 + self.lag_epoch_count) * self._limit_bytes - self.get_limit_bytes())
+    def _count_upkeep_room_bytes(self) -> int:
+        if self._is_over_cap():
+            return self._limit_bytes
+        return self._count_free_bytes() + int(UPKEEP_LEVEL_SHARE * self._limit_bytes)
 
     def _get_reserve_bytes(self, account: TrafficAccount) -> int:
-        return int(_RESERVE_SHARES[account] * min(2 * self._headroom_bytes, MAX_RESERVE_SHARE * self._limit_bytes))
+        """Return the free bytes at the level of `account`."""
+        if account is TrafficAccount.FINALITY:
+            return -int(FINALITY_SHARE * self._limit_bytes)
+        return max(self._count_credit_bytes(), int(_RESERVE_SHARES.get(account, 0) * self._view_reserve_bytes))
 
-    def _get_ceiling_bytes(self, account: TrafficAccount) -> int:
-        return int(_CEILING_SHARES.get(account, 1) * self.get_limit_bytes())
+    def _count_credit_bytes(self) -> int:
+        """Once that credit is revoked, some of it pays for the paths on which the next commit certificate arrives."""
+        min_bytes = min(MIN_CREDIT_BYTES, int(MAX_CREDIT_SHARE * self._limit_bytes) // 2)
+        return max(min_bytes, min(self.credit_bytes, int(MAX_CREDIT_SHARE * self._limit_bytes)))
+
+    def _get_lag_bytes(self) -> int:
+        return max(0, (1 + self.lag_epoch_count) * self._limit_bytes - self._window_limit_bytes)
 
     def _count_sent_bytes(self) -> int:
         return self._counters.sent_bytes - self._start_sent_bytes
 
-    def _count_accepted_bytes(self) -> int:
-        return self._counters.received_bytes - self._start_received_bytes - self._dropped_bytes
-
     def _count_inbound_bytes(self) -> int:
         """Leave out floods, and what the epochs of a resync pay for."""
         resync_bytes = self.lag_epoch_count and min(self._get_lag_bytes(), self._spent_bytes[TrafficAccount.RESYNC])
-        return self._count_accepted_bytes() - self._flood_bytes - resync_bytes
+        return self._counters.received_bytes - self._start_received_bytes - self._excluded_bytes - resync_bytes
+
+    def _count_usual_bytes(self) -> int:
+        """Return this window's bytes besides those of SYNC."""
+        return max(0, self._count_sent_bytes() + self._count_inbound_bytes() - self._spent_bytes[TrafficAccount.SYNC])
 
     def _is_over_cap(self) -> bool:
-        """Refusing votes can no longer keep P5, and would let the peers that have caused this stall the mesh."""
+        """Refusing votes can then no longer keep P5, and would let the peers that have caused it stall the mesh."""
         slack_bytes = SLACK_SHARE * self._limit_bytes
-        return self._count_sent_bytes() + self._count_inbound_bytes() > self.get_limit_bytes() + slack_bytes
+        return self._count_sent_bytes() + self._count_inbound_bytes() > self._window_limit_bytes + slack_bytes
 
     def _count_free_bytes(self) -> int:
-        limit_bytes, inbound_bytes = self.get_limit_bytes(), self._count_inbound_bytes() + self._reserved_bytes
-        max_inbound_bytes = int(MAX_INBOUND_SHARE * limit_bytes) + self._requested_bytes + self._reserved_bytes
+        inbound_bytes = self._count_inbound_bytes()
+        max_inbound_bytes = int(MAX_INBOUND_SHARE * self._window_limit_bytes) + self._requested_bytes
         if inbound_bytes > max_inbound_bytes and self._is_over_cap():
             inbound_bytes = max_inbound_bytes
-        return limit_bytes - self._count_sent_bytes() - self._counters.count_unsent_bytes() - inbound_bytes
-
-    def _get_share_bytes(self, account: TrafficAccount, free_bytes: int) -> int:
-        """Return how much of `free_bytes` `account` may take from the others. The cap does not depend on it."""
-        if account < TrafficAccount.SYNC:
-            return self._get_ceiling_bytes(account) - self._spent_bytes[account]
-        if account is TrafficAccount.RESYNC and self.is_resyncing:
-            return free_bytes
-        return max(self._get_unspent_bytes(account), self._count_unclaimed_bytes(account, free_bytes))
-
-    def _count_unclaimed_bytes(self, account: TrafficAccount, free_bytes: int) -> int:
-        received_bytes = self._count_accepted_bytes() - self._requested_bytes
-        free_bytes -= max(0, sum(quota.inbound_bytes for quota in self._quotas.values()) - received_bytes)
-        free_bytes -= sum(map(self._get_unspent_bytes, self._quotas.keys() - {account, TrafficAccount.SYNC}))
-        return free_bytes - self._headroom_bytes - self._flood_bytes
-
-    def _get_unspent_bytes(self, account: TrafficAccount) -> int:
-        scale = 1 + RENEWAL_SHARE * self._renewal_count
-        quota_bytes = int(scale * self._quotas[account].outbound_bytes) if account in self._quotas else 0
-        return max(0, max(quota_bytes, self._repair_quotas.get(account, 0)) - self._spent_bytes[account])
+        outbound_bytes = self._count_sent_bytes() + self._counters.count_unsent_bytes()
+        return self._window_limit_bytes - outbound_bytes - inbound_bytes - self._reserved_bytes

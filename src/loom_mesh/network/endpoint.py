@@ -443,7 +443,7 @@ class Endpoint:
         return self._meter.try_spend_quota(session, is_known, byte_count)
 
     def handle_peer_restart(self, session: Session) -> None:
-        session.introduction_time = -math.inf
+        session.introduction_time, session.revocation = -math.inf, None
 
     def submit_message(self, message: OutboundMessage) -> None:
         if not self._relay.try_send_message(message):

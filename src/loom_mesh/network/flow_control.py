@@ -17,7 +17,8 @@ from loom_mesh.network.sessions import Revocation, Session
 
 PEER_CREDIT_BYTES = 200  # A vote, and the datagram that revokes the credit.
 MIN_EXCESS_BYTES = 200
-_EXPIRY_EPOCHS = _EXPIRY_PERIODS = 2
+_EXPIRY_EPOCHS = 4  # The blocks after a slow one follow within seconds.
+_EXPIRY_PERIODS = 2
 
 
 @dataclass(slots=True)

@@ -9,7 +9,6 @@ Keepalives have no authentication. A forged one only delays a new connection.
 
 import math
 
-from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Address
 from loom_mesh.network.paths import KEEPALIVE_SECONDS, MAPPING_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
@@ -52,10 +51,9 @@ class Keepalives:
             sender.send_opener(path.address, _HOP_LIMIT)
             return
         path.keepalive_time = now
-        if not sender.is_throttled(session.transport_key, TrafficAccount.TRANSPORT):
-            sender.send_datagram(_LEASE * may_lease, path.address)
-            if may_lease:
-                path.lease_time, self._leased_sessions[session] = now, None
+        sender.send_datagram(_LEASE * may_lease, path.address)  # It needs no credit, since a new path costs more.
+        if may_lease:
+            path.lease_time, self._leased_sessions[session] = now, None
 
     def honor_leases(self) -> None:
         """Call regularly, after `keep_open`. A lease lasts even if this node no longer needs the path."""

@@ -57,13 +57,13 @@ class Meter:
         is_flooding = session.flood_window_index >= self._window_index - 1
         if session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes:
             if not is_flooding:
-                self._budget.exclude_flood(session.quota_used_bytes)
+                self._budget.exclude_dropped(session.quota_used_bytes)
             session.flood_window_index = self._window_index
             return False
         if not is_registered and not self.try_spend_unregistered_quota(byte_count):
             return False
         if is_flooding:
-            self._budget.exclude_flood(byte_count)
+            self._budget.exclude_dropped(byte_count)
         session.quota_used_bytes += byte_count
         return True
 

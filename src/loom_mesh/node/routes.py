@@ -152,7 +152,7 @@ def _get_transfer_account(
         case ChunkRequest() if message.action != ChunkAction.CANCEL:
             return TrafficAccount.EXCHANGE if _is_exchange_chunk(message) else TrafficAccount.SYNC
         case Chunk() if _is_exchange_chunk(message) and is_output_stream(message.key.stream):
-            return TrafficAccount.EXCHANGE
+            return TrafficAccount.DOWNLOAD
     return None
 
 

@@ -23,7 +23,7 @@ class TrafficWindow:
             self._budget.start_window(epoch)
 
     def handle_tick(self, is_stalled: bool, certified_epoch: int) -> None:
-        """`is_stalled`: the node cannot vote, or the funded views have failed."""
+        """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote."""
         budget, now, epoch_seconds = self._budget, self._clock.time(), self._progress.timing.epoch_seconds
         is_full = (budget.find_closed_account() or TrafficAccount.SYNC) < TrafficAccount.SYNC
         if now >= max(self._upkeep_time, -math.inf if is_full else self._start_time) + self._period_seconds:
@@ -33,9 +33,8 @@ class TrafficWindow:
         while self._missed_epoch_count < missed_epoch_count:
             self._missed_epoch_count += 1
             budget.renew_window()
-        if is_full or self._progress.get_state() is Progress.PAUSED:
-            self._wait_time = min(self._wait_time, now)
-        has_waited = now >= self._wait_time + max(self._period_seconds, epoch_seconds)
-        if has_waited and is_stalled and self._progress.is_ledger_overdue():
+        if is_stalled and (is_full or self._progress.get_state() is Progress.PAUSED):
+            self._wait_time = min(self._wait_time, now)  # The default block may still end the epoch within the cap.
+        if now >= self._wait_time + (self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)):
             self._wait_time = now if self._progress.get_state() is Progress.PAUSED else math.inf
             budget.renew_window()

@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.network.budget import Quota, TrafficAccount
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.messages import (
     FINGERPRINT_BYTES,
     Announcement,
@@ -40,12 +40,10 @@ from loom_mesh.overlay.peers import DeclarePeers
 from loom_mesh.overlay.ranking import MIN_FAN_OUT, Ranking
 from loom_mesh.overlay.timers import Timers
 
-ANNOUNCEMENT_BYTES = 60  # At IP level.
 DIRECT_VIEW = 2  # From this view on, a leader relies on no climb.
 WIDE_CORE_VIEW = 6  # After so many failed views, the whole core may be silent.
 ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths to the core.
 DRAWN_SOURCE_EPOCHS = 16
-MAX_ORIGIN_COUNT = 4  # Each root of an aggregation can create the certificate.
 SOURCE_COUNT = 3
 CANDIDATE_COUNT = 8  # The nearest relays, from which a node selects new sources.
 MAX_FAILED_SOURCE_COUNT = 8
@@ -153,12 +151,9 @@ class Broadcast:
         """Subscribe again to one source, which may have restarted and forgotten this node."""
         self._send_subscriptions(self.sources[attempt % min(SOURCE_COUNT, len(self.sources) or 1) :][:1])
 
-    def estimate_quota(self, message_bytes: int) -> Quota:
-        """Return the most that this node sends for one message, and that honest peers send to it."""
-        node_id, announcement_bytes = self._local.node_id, (SOURCE_COUNT - 1) * ANNOUNCEMENT_BYTES
-        inbound_bytes = (MAX_ORIGIN_COUNT if node_id in self._ranking.core else 1) * message_bytes + announcement_bytes
-        copy_count = max(len(self._list_children()), math.ceil(self._ranking.count_children(node_id)))
-        return Quota(copy_count * (message_bytes + announcement_bytes) + announcement_bytes, inbound_bytes)
+    def count_copies(self) -> int:
+        """Return to how many nodes this one pushes each message."""
+        return max(len(self._list_children()), math.ceil(self._ranking.count_children(self._local.node_id)))
 
     def publish_message(self, message: BroadcastMessage, sender: int | None = None) -> None:
         """Pass on a message that this node has verified or, without `sender`, created."""

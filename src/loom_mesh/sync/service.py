@@ -320,7 +320,6 @@ class SyncService:
         if self._window_index != budget.window_index:  # A window starts with a commit certificate.
             self._window_index, self._window_epoch = budget.window_index, ledger.certified_epoch
         budget.lag_epoch_count = max(0, epoch - self._window_epoch - 1)
-        budget.is_resyncing = epoch > ledger.tip_epoch + 1
         if epoch > self._mesh_epoch:  # The servers have new budgets.
             for stream in (Stream.ENTRY, Stream.BLOCK, Stream.STATE, Stream.DELTA):
                 self._channels[stream].resolver.reset_backoff(stream)

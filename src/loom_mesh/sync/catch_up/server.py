@@ -159,7 +159,7 @@ class SyncServer:
         return data
 
     def _update_min_quota(self) -> None:
-        """Under a small cap, the quotas of the other accounts can leave no window with room for one chunk.
+        """Under a small cap, the usual traffic can leave no window with room for one chunk.
 
         Downloads and repair, in both directions, would then never advance.
         """
@@ -172,7 +172,7 @@ class SyncServer:
         is_short = 2 * self._shortage_count >= MAX_SHORTAGE_COUNT and not self._is_overdue()
         if is_short or self._min_quota_bytes:
             self._min_quota_bytes = is_short * (needed_bytes + plan.urgent_sync_bytes)
-            budget.set_quota(TrafficAccount.SYNC, self._min_quota_bytes, 0)
+            budget.sync_guarantee_bytes = self._min_quota_bytes
 
     def _adjust_slot_count(self, is_underused: bool) -> None:
         """Requesters that hold a slot and draw almost nothing must not block the others."""
@@ -184,11 +184,13 @@ class SyncServer:
         key, is_admitted = request.key, peer in self._list_admitted_peers()
         is_urgent = self._bypasses_order(peer, key) or (is_admitted and self._is_urgent(peer, key))
         is_dependent = self._reaches_only_public_nodes(peer)
-        has_quota = (is_urgent or is_dependent) and not self._is_overdue()
-        quota_bytes = self._archive.rules.genesis.plan.urgent_sync_bytes
+        plan = self._archive.rules.genesis.plan
+        has_quota, quota_bytes = is_urgent or is_dependent, plan.urgent_sync_bytes
         if is_dependent and (peer in self._lagging_peers or not self._is_voting(peer)):
             quota_bytes = max(quota_bytes, self._count_dependent_bytes())
-        self._transport.budget.set_quota(TrafficAccount.SYNC, max(self._min_quota_bytes, has_quota * quota_bytes), 0)
+        if self._is_overdue():  # Only voters are served, and a missing part can be what fails the views.
+            has_quota, quota_bytes = self._is_voter_request(peer, key), plan.max_sync_bytes + plan.voter_sync_bytes
+        self._transport.budget.sync_guarantee_bytes = max(self._min_quota_bytes, has_quota * quota_bytes)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
         server = self._urgent_server if is_urgent or (is_admitted and balance > 0) else self._idle_server
@@ -226,6 +228,9 @@ class SyncServer:
 
     def _bypasses_order(self, peer: bytes, key: ChunkKey) -> bool:
         return self._is_urgent(peer, key) and self._state.find_node_id(peer) is not None
+
+    def _is_voter_request(self, peer: bytes, key: ChunkKey) -> bool:
+        return key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS and self._bypasses_order(peer, key)
 
     def _is_voting(self, peer: bytes) -> bool:
         """Where a peer has few other servers, its lag counts before the chain records a missed heartbeat."""
@@ -288,7 +293,7 @@ class SyncServer:
     def _estimate_affordable_size(self, peer: bytes, key: ChunkKey) -> int | None:
         """In an overdue epoch, only voters are served, since failed views need the rest of the budget."""
         budget, size = self._transport.budget, self._chunks.estimate_size(key)
-        is_voter = key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS and self._bypasses_order(peer, key)
+        is_voter = self._is_voter_request(peer, key)
         if size is None or (self._is_overdue() and not is_voter):
             return None
         if 0 < self._overdue_count < LONG_PAUSE_WINDOWS and self._state.find_node_id(peer) not in self._state.registry:
