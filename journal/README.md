@@ -85,6 +85,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Transport
 
 - [Addresses below the protocol, and hole punching through a directory](addresses-and-hole-punching.md)
+- [A Noise handshake on the opening of a path](key-exchange.md)
+- [What a path costs to open and to keep](path-costs.md)
 - [Congestion control: yield by delay, down to a measured share](congestion-control.md)
 - [Nonces, key rotation and introductions without a handshake](datagram-nonces.md)
 - [UDP datagrams with static keys instead of Noise over TCP](datagrams-instead-of-connections.md) †

@@ -24,3 +24,5 @@ WireGuard's cookies need a reply to each forged datagram, which the traffic cap 
 volunteer pays in 10 ms is no cost to a GPU. So key exchanges for unknown keys are simply limited, per host and in all,
 and a member's is done once even for a forged datagram. 5,000 forged introductions in a second cause 256 exchanges. A flood
 from forged addresses can still keep newcomers from one node; they have other contacts.
+
+[A handshake](key-exchange.md) has since replaced the sequence clock and the static keys. The limits on introductions remain.

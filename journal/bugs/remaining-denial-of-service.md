@@ -39,7 +39,6 @@ Each has a strict expected failure.
 | An aggregator signs, but does not aggregate | A voter cannot tell which of its aggregators formed a certificate | `testbed/adversaries/test_remaining_attacks.py` |
 | A rate that is declared too high counts up to 1.5 times | The chain has no evidence of deliveries | The same |
 | An account draws four downloads ahead of newcomers | A server sees only its share of a download, so a smaller quota would also demote honest nodes | The same |
-| A stolen secret decrypts old traffic, and impersonates peers to its owner | Both need a handshake for each pair | `network/test_invalid_traffic.py` |
 
 The HTTP API and the test bed's port have no authentication or TLS. Both are documented to need a reverse proxy or a private network, and have no test.
 

@@ -27,13 +27,9 @@ Challenging unregistered keys too let a flood of new keys block a newcomer, so t
 quota lasts. Beyond it, such a datagram was at first accepted, so a replay during a flood still set that key's address. It is now
 refused, and only read for a ticket, whose holder then gets its challenge. A key that the node has addressed itself always gets one.
 
-**Remaining.** A replay that forges the peer's address is delivered once if it is from the last 15 s before a crash, or
-from after a restored backup. So is one of a live peer's last 256 messages that arrives before its first response. After a
-lost disk, a peer whose clock is ahead is trusted from any address. These are the three cases of the strict expected failure
-`test_restarted_receiver_delivers_no_replay_of_a_recent_message`. Closing them means to challenge every peer and to drop what arrives before its response.
-The challenges alone cost a quarter of the votes in the table above.
+**Superseded.** That guard still delivered one replay of a recent message. [A handshake](../key-exchange.md) has replaced it, and closes those cases.
 
 **Cost.** About 60 stored bytes per peer. A round trip per peer after a lost disk or a changed address.
 
-**Test.** `test_restarted_receiver_drops_replays_of_a_stopped_sender`, the next three, and
-`test_stored_sequence_admits_a_later_message_at_once_and_no_earlier_one` in `tests/network/test_invalid_traffic.py`.
+**Test.** `test_restarted_receiver_delivers_no_replay_of_a_recent_message` and the other tests of a restarted receiver in
+`tests/network/test_invalid_traffic.py`.

@@ -3,7 +3,7 @@
 marker; the sender's key prefix; timestamp (4 bytes), which is the nonce; a Lookup or LookupReply, encrypted; tag
 
 The keys derive from the static keys alone, so these datagrams have no forward secrecy, and a restarted node accepts one
-replay of each. They name only addresses, change no session and no path, and the addresses of public nodes are signed.
+replay of each. They name only addresses, change no keys and no address, and the addresses of public nodes are signed.
 """
 
 import hmac

@@ -1,0 +1,63 @@
+# A Noise handshake on the opening of a path
+
+Figures are simulated at the stand-in's rate, in IP bytes, unless noted.
+
+## Problem
+
+Keys came from the static keys alone. A stolen secret decrypted recorded traffic and impersonated every peer to its owner, and a
+restarted node [accepted replays](bugs/replays-after-restart.md). An earlier fix by challenges had cost a quarter of the votes.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Pattern | KK: both keys are on the chain. A newcomer sends its key in the clear, as before | IK hides that key for 40 more bytes |
+| Library | 100 lines on `cryptography`, tested against a transcript of `noiseprotocol` | `noiseprotocol` itself: last released in 2020 |
+| Tag | 8 bytes, as in all datagrams | The specification's 16: a tenth more per handshake |
+| Messages in the initiation | None, except a ticket | They could be replayed, and forged with the receiver's key: the holes to be closed |
+| Replayed initiations | Keys count only once a datagram arrives under them | A timestamp needs a stored or correct clock |
+| A datagram that no key decrypts | A 4-byte reset; the sender initiates | The receiver initiates: a round trip less, but a larger reply, state and X25519 for unauthenticated input, and it needs the sender's whole key |
+| Messages lost meanwhile | Retransmitted if they left after the peer's start, which its handshake reports | Retransmitting whatever a reset names would let a forged reset cause duplicates |
+| Cost of forged initiations | A 2-byte checksum under the pair's static secret | A limit for all members together would let a flood block their handshakes |
+
+The handshake proves both addresses, so it replaces up to four challenges and responses. Sequence numbers need no clock and no disk
+any more, and shrank from 5 to 3 bytes. Newcomers no longer put 28 more bytes of key into every datagram. A handshake takes 0.8 ms of
+CPU for both sides together, static secrets included (measured). The simulator runs the same code with modelled primitives.
+
+## Restarts
+
+Seven nodes, a random one restarted every 1.5 s for two minutes, 32 seeds; means with standard errors.
+
+| Design | Votes signed | Epochs |
+|---|---|---|
+| Static keys and stored sequence numbers | 429 ± 11 | 8.9 ± 0.4 |
+| Handshake, reset and retransmission (chosen) | 402 ± 13 | 8.2 ± 0.4 |
+| The same, ignoring resets while the peer's own handshake is open | 403 ± 15 | 8.5 ± 0.4 |
+
+`benchmark-64`, 30 epochs, three seeds: mean epochs of 15.0, 13.5 and 11.8 s before, and 15.1, 13.0 and 12.4 s after.
+
+## What failed
+
+**A handshake for every first contact broke the cap.** I had compared it with the challenges that it replaces. But a vote, a poll or a
+lookup needed none, and a public node receives five nodes' worth. In epoch 1 of `benchmark-512`, seed 2, one public node sent 238 handshake datagrams.
+
+| Revision | Epoch 1, s | Worst window, kB | Overruns |
+|---|---|---|---|
+| Before | 15.7 | 59 | 0 |
+| Handshake | 29.5 | 95 | 11 |
+| Lookups without a session; dial-backs relayed only on demand (also with credit) | 27.7 | 95 | 4 |
+| Handshakes ahead of other control datagrams | 29.3 | | 2 |
+| Founders repeat polls after 18 hops, not 6 (also with the long-lived vote tree) | 22.3 | 66 | 0 |
+
+The last row's two changes were not measured apart. Late replies had made founders poll new peers, and voters use standbys, each with
+another handshake. Polling the directory nodes first would save a third of the remaining ones, but attackers can grind keys to hold those.
+
+A lookup inside the initiation would cost the directory node 266 bytes (calculated), against 384 after a handshake and 212 without one.
+It has the same weakness as a lookup under static keys, so I took the cheaper one. [Path costs](path-costs.md) has the other figures.
+
+## Remaining
+
+- A stolen secret decrypts and forges the lookups that had no session, and a ticket in a repeated initiation. A restarted node accepts
+  one replay of each. They contain addresses and signed records, and no message of the protocol.
+- The sender retransmits from half a second before the reported start. A process that restarted faster could get a message of its predecessor again.
+- Keys in the memory of a running process decrypt the traffic of their three latest handshakes with each peer.
