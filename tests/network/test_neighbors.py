@@ -3,8 +3,7 @@
 import pytest
 
 from loom_mesh.network import lookup_datagrams
-from loom_mesh.network.keepalives import LEASE_SECONDS
-from loom_mesh.network.paths import MAPPING_SECONDS
+from loom_mesh.network.paths import LEASE_SECONDS, MAPPING_SECONDS
 from tests.network.test_connectivity import (
     BYSTANDER_ADDRESS,
     add_founders,
@@ -103,6 +102,15 @@ def test_unanswered_message_ends_a_lease_within_one_mapping_timeout(network):
     network.get_delays = lambda packet: []
     assert not is_delivered(public, home, timeout_seconds=MAPPING_SECONDS + 1, byte_count=100)
     assert not public.endpoint.is_connected(home.key)
+
+
+def test_path_through_a_nat_beyond_the_hop_limit_falls_back_to_whole_keepalives(network):
+    home, public = start_public_edge(network, (0,))
+    home.send_opener = lambda address, hop_limit: None
+    finalize_epochs(network)
+    network.advance_time(30)
+    results = [is_delivered(public, home, timeout_seconds=67, byte_count=100) for _ in range(20)]
+    assert not all(results[:5]) and all(results[5:])
 
 
 def test_edge_with_traffic_in_both_directions_needs_no_keepalive(network):

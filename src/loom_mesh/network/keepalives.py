@@ -10,10 +10,10 @@ Keepalives have no authentication. A forged one only delays a new connection.
 import math
 
 from loom_mesh.network.interface import Address
-from loom_mesh.network.paths import KEEPALIVE_SECONDS, MAPPING_SECONDS, PathManager
+from loom_mesh.network.paths import KEEPALIVE_SECONDS, LEASE_SECONDS, MAPPING_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 
-LEASE_SECONDS = 120.0
+_LEASE_PAUSE_SECONDS = 3600.0  # After a lease has failed. A NAT may lie beyond the hop limit.
 _LEASE = b"\1"
 _HOP_LIMIT = 7  # It should pass a provider's NAT too. A nearer peer just receives the datagram.
 _RETRY_SECONDS = (MAPPING_SECONDS - KEEPALIVE_SECONDS) / 2
@@ -45,6 +45,7 @@ class Keepalives:
         if path.address is None:
             return
         path.send_time = now
+        may_lease = may_lease and now >= path.lease_failure_time + _LEASE_PAUSE_SECONDS
         may_lease = may_lease and self._book.get_peer_table().is_public_node(session.transport_key)
         is_leased = path.receive_time <= path.lease_time and now < path.lease_time + LEASE_SECONDS
         if is_leased and not (may_lease and now + MAPPING_SECONDS > path.lease_time + LEASE_SECONDS):

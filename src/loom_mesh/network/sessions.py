@@ -81,6 +81,7 @@ class Path:
     keepalive_time: float = -math.inf
     peer_keepalive_time: float = -math.inf
     lease_time: float = -math.inf  # When this node last announced that it keeps its NAT open for this public peer.
+    lease_failure_time: float = -math.inf  # When the peer last needed an introduction despite that.
     peer_lease_end_time: float = -math.inf  # Until then, the peer keeps its NAT open without sending anything here.
 
     unanswered_count: int = 0  # Messages since the latest arrival...
