@@ -137,7 +137,13 @@ def test_departure_and_join_are_final_in_the_next_long_epoch():
 
 @pytest.mark.parametrize("failed_view_count", [1, 2, 4])
 def test_block_after_failed_views_counts_heartbeats(failed_view_count):
+    def leads_no_earlier_epoch():
+        """A block after a failed view takes the latest heartbeats, which would leave none for its successor."""
+        *earlier, latest = simulation.monitor.latest_state.assignments
+        return {item.leader for item in earlier}.isdisjoint(map(latest.get_leader, range(failed_view_count)))
+
     simulation = start_mesh(node_count=16)
+    assert simulation.run_until(leads_no_earlier_epoch)
     assignment = simulation.monitor.latest_state.assignments[-1]
     for view in range(failed_view_count):
         simulation.stop_process(simulation.hosts[assignment.get_leader(view)])

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
 from loom_mesh.network.messages import Announcement, BroadcastRequest, BroadcastSubscription, DeliveryMode
@@ -21,7 +22,7 @@ class BroadcastMesh:
         self.profiles = dict(enumerate(map(Profile, classes)))
         self.network = create_network(len(classes), self.deliver_message)
         self.epoch, self.reached_nodes = 0, set()
-        self.draw_keys("first")
+        self.draw_keys(b"first")
         self.ranking = Ranking(self.profiles, 2000, self.keys)
         self.broadcasts = [
             Broadcast(outbox, self._create_local_state(node), self.ranking)
@@ -30,7 +31,7 @@ class BroadcastMesh:
         self.start_epoch()
 
     def draw_keys(self, seed):
-        self.keys = random.Random(seed).sample(range(len(self.profiles)), len(self.profiles))
+        self.keys = {node: key for key, node in enumerate(shuffle_nodes(list(self.profiles), "broadcast", seed))}
 
     def _create_local_state(self, node_id):
         key = SimpleNamespace(transport_secret=node_id.to_bytes(32))
@@ -97,7 +98,7 @@ def test_tree_loses_its_silent_relays_and_survives_new_keys_for_all_nodes(create
     reached_counts = [mesh.run_epoch(origin=499) for _ in range(6)]
     assert reached_counts[0] > 425 and reached_counts[-1] == 500
     assert mesh.count_messages(BroadcastRequest).total() < 50  # A third of the first parents are silent.
-    mesh.draw_keys("second")
+    mesh.draw_keys(b"second")
     assert min(mesh.run_epoch(origin=499) for _ in range(4)) >= 490
 
 

@@ -19,14 +19,16 @@ import msgspec
 from loom_mesh.chain.absence import find_cancelled_misses
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
-from loom_mesh.chain.records import Body, Declaration, Operation, Presence
+from loom_mesh.chain.records import Body, Declaration, Operation, Presence, QuorumOperation, Receipt
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
     RETAINED_EPOCH_COUNT,
     OperationPool,
+    get_subject,
     is_expiring,
     is_redundant_presence,
+    measure_coverage,
     sort_by_priority,
 )
 from loom_mesh.network.budget import TrafficAccount
@@ -43,6 +45,7 @@ GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that excee
 # Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
 TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.3, 1.2, 1 / 6
 HONEST_ROOT_COUNT = 5  # Of eight, if all attackers are public.
+MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
@@ -232,9 +235,10 @@ class OperationGossip:
             return False
         self._get_editor()
         failure_count = self._scheme.failure_count
-        if self._has_recent_version(operation) or not (
-            known.is_pending if known else self._apply_operation(sender_key, operation)
-        ):
+        if self._has_recent_version(operation):
+            self._waiting.remove_operation(sender_key, operation)
+            return True
+        if not (known.is_pending if known else self._apply_operation(sender_key, operation)):
             if self._scheme.failure_count > failure_count and sender != local.node_id:
                 self._forgers.add(sender_key)
                 self._waiting.remove_sender(sender_key)
@@ -247,7 +251,7 @@ class OperationGossip:
         item = self._forwarded[operation_id] = _Forwarded(operation, local.state.epoch, is_climbing, holders)
         if is_climbing:
             is_own_suspect = operation_class == SUSPECT_CLASS and sender == local.node_id
-            self._push_operation(item, neighbors.parents, Priority.LIVENESS if is_own_suspect else Priority.GOSSIP)
+            self._push_operation(item, neighbors.parents, is_own_suspect)
         has_room = self._uploaded_bytes < UPLOAD_FACTOR * self._get_planned_upload_bytes()
         self._push_operation(item, neighbors.children if has_room else ())
         self._schedule_announcements()
@@ -256,18 +260,32 @@ class OperationGossip:
         return True
 
     def _has_recent_version(self, operation: Operation) -> bool:
-        """Each repetition of a Presence is valid after the previous one."""
-        return isinstance(operation, Presence) and any(
-            isinstance(item.operation, Presence) and item.operation.node_id == operation.node_id
+        """Return whether a similar operation is spreading, after which `operation` would still be valid."""
+        if not isinstance(operation, Presence | Receipt):
+            return False
+        epoch, subject = self._local.state.epoch, get_subject(operation)
+        recent = [
+            item.operation
             for item in self._forwarded.values()
-            if item.is_pending and self._local.state.epoch < item.epoch + REPEAT_EPOCHS
+            if item.is_pending and epoch < item.epoch + REPEAT_EPOCHS
+        ]
+        if isinstance(operation, Presence):
+            return any(isinstance(item, Presence) and item.node_id == operation.node_id for item in recent)
+        return any(
+            MIN_RECEIPT_GAIN * measure_coverage(item) > measure_coverage(operation)
+            for item in recent
+            if get_subject(item) == subject
         )
 
-    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], priority: Priority = Priority.GOSSIP) -> None:
+    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], is_urgent: bool = False) -> None:
+        """The operations that keep a quorum must also pass an uplink that consensus fills."""
+        priority = Priority.CONTROL if isinstance(item.operation, QuorumOperation) else Priority.GOSSIP
         receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
         item.holders.update(receivers)
         self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + len(msgspec.msgpack.encode(message)))
-        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP, priority)
+        self._outbox.send_message(
+            receivers, message, TrafficAccount.MEMBERSHIP, Priority.LIVENESS if is_urgent else priority
+        )
 
     def _record_delivery(self, source: int, is_requested: bool) -> None:
         self._omission_count = max(0, self._omission_count + (1 if is_requested else -1))

@@ -75,7 +75,7 @@ def merge_departures(
 ) -> list[Departure]:
     """Return one aggregate per epoch, the latest first, of the `departures` that are valid and disjoint."""
     merged: dict[int, Aggregate] = {}
-    for departure in sorted(departures, key=lambda item: (-item.epoch, -_measure_coverage(item))):
+    for departure in sorted(departures, key=lambda item: (-item.epoch, -measure_coverage(item))):
         added, known = departure.aggregate, merged.get(departure.epoch)
         mask, known_mask = decode_mask(added.signers), decode_mask(known.signers) if known else 0
         if not mask & known_mask and list_leaving_nodes(state, departure) and is_valid(departure):
@@ -93,7 +93,7 @@ def _is_decodable(operation: Operation) -> bool:
     return True
 
 
-def _measure_coverage(operation: Operation) -> int:
+def measure_coverage(operation: Operation) -> int:
     if isinstance(operation, Presence):
         return operation.epoch  # It covers the heartbeats up to this one.
     if isinstance(operation, Receipt):
@@ -136,7 +136,7 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
         {item.node_id for item in operations if isinstance(item, Presence)} & state.missed_heartbeats.keys(),
         key=state.missed_heartbeats.__getitem__,
     )
-    for operation in sorted(operations, key=_measure_coverage, reverse=True):
+    for operation in sorted(operations, key=measure_coverage, reverse=True):
         version_counts[subject := get_subject(operation)] += 1
         if isinstance(operation, Attendance) and not can_count_misses(state, operation):
             version_counts[subject] = 1  # The fullest version may be the one that omits the same nodes each time.

@@ -75,6 +75,11 @@ class Behavior:
         node_id = state.find_node_id(peer.transport_key)
         return node_id is not None and state.accounts[node_id].identity.name in self.config.colluder_names
 
+    def filter_operation(self, peer: Peer, operation: Operation) -> bool:
+        """Return whether to accept `operation`. The node still completes the bodies of others with it, and so votes."""
+        self.core.consensus.broadcast.bodies.handle_operation(operation)
+        return self.is_colluder(peer)
+
     def create_vote(self, topic: Topic, digest: bytes, committee_index: int) -> Contribution:
         aggregate = Aggregate(b"\1", self.context.sign_vote(topic, digest))
         return Contribution(topic, digest, 0, committee_index, aggregate)

@@ -4,7 +4,16 @@ import dataclasses
 
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.environment import Environment, NodeSettings
-from loom_mesh.testbed.adversaries import adaptive, audits, consensus, free_riding, sketches, traffic, withholding
+from loom_mesh.testbed.adversaries import (
+    adaptive,
+    audits,
+    broadcast,
+    consensus,
+    free_riding,
+    sketches,
+    traffic,
+    withholding,
+)
 from loom_mesh.testbed.adversaries.behavior import Behavior
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.adversaries.hostile_core import HostileCore
@@ -54,6 +63,8 @@ BEHAVIORS: dict[str, type[Behavior]] = {
     "forge_under_true_commitment": sketches.ForgeUnderTrueCommitment,
     "hoard_roles": withholding.HoardRoles,
     "drain_credit": traffic.DrainCredit,
+    "announce_falsely": broadcast.AnnounceFalsely,
+    "eclipse": broadcast.Eclipse,
 }
 BEHAVIOR_NAMES = tuple(BEHAVIORS)
 # Campaigns draw from these, so a change of the list would give every recorded seed another scenario.

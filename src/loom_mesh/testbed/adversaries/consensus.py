@@ -130,7 +130,9 @@ class Censor(Behavior):
     """As collector or leader, discards the signatures and operations of honest nodes."""
 
     def accept_inbound(self, peer: Peer, message: Message) -> bool:
-        return not isinstance(message, Contribution | OperationPush) or self.is_colluder(peer)
+        if isinstance(message, OperationPush):
+            return self.filter_operation(peer, message.operation)
+        return not isinstance(message, Contribution) or self.is_colluder(peer)
 
 
 class EvictHonestNodes(Behavior):
@@ -140,5 +142,5 @@ class EvictHonestNodes(Behavior):
         if isinstance(message, Contribution) and message.topic.kind == Kind.HEARTBEAT:
             return self.is_colluder(peer) or self.draw_shared_integer(VICTIM_DIVISOR, peer.transport_key) > 0
         if isinstance(message, OperationPush) and isinstance(message.operation, Attendance | Presence):
-            return self.is_colluder(peer)
+            return self.filter_operation(peer, message.operation)
         return True
