@@ -18,7 +18,9 @@ def run_pipeline(meter, depth, task_seconds, training_seconds, first_epoch=1, st
         end_time = max(attestation_time, times[-overlap_count]) + overlap_count * NETWORK_SECONDS
         has_failed_view = stall_seconds > 0 and epoch % 2 == 0
         times.append(max(end_time, times[-1] + NETWORK_SECONDS) + has_failed_view * stall_seconds)
-        assignment = SimpleNamespace(epoch=epoch, base_epoch=epoch - depth, task_seconds=task_seconds)
+        assignment = SimpleNamespace(
+            epoch=epoch, base_epoch=epoch - depth, task_seconds=task_seconds, residual_start_epochs=(1,)
+        )
         is_late = meter.record_attestation(assignment, attestation_time)
         meter.record_finalization(SimpleNamespace(epoch=epoch, recent=[merged]), times[-1], has_failed_view)
     state = SimpleNamespace(controls=SimpleNamespace(max_task_seconds=1000))

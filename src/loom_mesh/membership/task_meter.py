@@ -33,7 +33,9 @@ class TaskMeter:
         """Return whether this node's group takes longer than planned, by more than the pipeline hides."""
         self._attestation_times[assignment.epoch] = time
         base_time, task_seconds = self._finalization_times.get(assignment.base_epoch), assignment.task_seconds
-        if base_time is None or not task_seconds:
+        # The first tasks of a run or an era also wait for new paths and for the evidence of their bases.
+        if base_time is None or not task_seconds or min(assignment.residual_start_epochs) > assignment.base_epoch:
+            self._task_durations.clear()
             return False
         start_time = max(base_time, self._attestation_times.get(assignment.epoch - 1, base_time))
         self._task_durations.append((time - start_time) / task_seconds)
