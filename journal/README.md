@@ -108,6 +108,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Runtime and tools
 
 - [The node core as wiring](node-core.md)
+- [An observer, and a mirror of the weights](observer.md)
 - [Evaluating a checkpoint](evaluation.md)
 - [Sign-up and credit by person](sign-up.md)
 - [Showing whether the model learns](monitoring.md)

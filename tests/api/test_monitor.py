@@ -443,3 +443,14 @@ def test_estimate_keeps_the_loss_recent_while_an_evaluation_is_overdue(create_st
     monkeypatch.setattr(chain.learner, "get_weights", lambda checkpoint: checkpoint)
     monkeypatch.setattr(chain.learner, "compute_validation_loss", compute_loss)
     asyncio.run(follow_chain())
+
+
+def test_curve_outlasts_a_restart_without_its_checkpoints(create_stored_chain, start_api):
+    chain = create_stored_chain()
+    url = start_api(chain, loss_interval_epochs=1)
+    for epoch in (1, 2):
+        chain.append_epoch()
+        wait_for_training(url, lambda training, epoch=epoch: training.loss_epoch == epoch)
+    expected = fetch_json(url, "/v1/losses", dict)["points"][-2]
+    chain.archive.store.delete_blobs(item.digest for item in chain.archive.read_entry(1).manifest)
+    assert expected["epoch"] == 1 and expected in fetch_json(start_api(chain), "/v1/losses", dict)["points"]

@@ -91,6 +91,18 @@ def test_reads_grow_with_the_replacements_of_the_registry_and_not_with_the_chain
     assert len(read_epochs) <= 2 * last_epoch.bit_length() * len(replacement_epochs)
 
 
+def test_bisection_reads_each_state_once_and_only_stored_old_ones(create_stored_chain, monkeypatch):
+    chain = create_stored_chain(snapshot_interval_epochs=1).append_epochs(27)
+    monkeypatch.setattr(chain.archive, "read_parent_state", read_state := Mock(wraps=chain.archive.read_parent_state))
+
+    def can_skip(rules, trusted, parent, target):
+        return parent.epoch - trusted.epoch <= 8 and can_skip_to_block(rules, trusted, parent, target)
+
+    monkeypatch.setattr("loom_mesh.audit.light_client.can_skip_to_block", can_skip)
+    assert LightClient(chain.archive).read_state(27) == chain.tip.state
+    assert sorted(call.args[0].epoch - 1 for call in read_state.call_args_list) == [8, 16, 24, 26]
+
+
 def test_slow_verification_logs_its_progress(chain, monkeypatch, caplog):
     LightClient(chain.archive).read_state(2)
     assert not caplog.messages

@@ -140,3 +140,11 @@ def test_credit_views_include_expired_accounts(create_stored_chain):
     assert [(node.credit, node.is_banned) for node in describe_credits(state).nodes[4:]] == [(17, True)]
     overview = describe_overview(chain.genesis, state, [], None)
     assert (overview["leaderboard"][0]["credit"], overview["membership"]["banned_count"]) == (17, 1)
+
+
+@pytest.mark.parametrize("lacks_history", [False, True])
+def test_verify_warns_of_a_node_that_lacks_old_epochs(run_loom, create_stored_chain, start_api, lacks_history):
+    chain = create_stored_chain().append_epochs(1)
+    chain.status_fields = {"lacks_history": lacks_history}
+    result = run_loom(f"verify {start_api(chain)} --device numpy --workers 1")
+    assert (result.exit_status, "--keep-history" in result.stderr) == (0, lacks_history)

@@ -23,6 +23,7 @@ from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.messages import LossReport
 
+CURVE_KEY = "loss_curve"
 SAMPLE_INTERVAL_SECONDS = 0.25
 RATE_SAMPLE_COUNT = 32
 MAX_EVALUATION_TIME_SHARE = 0.05  # Of the periodic evaluations; a slow machine evaluates less often.
@@ -52,6 +53,13 @@ def select_loss_epochs(latest_epoch: int) -> range:
     return range(0, latest_epoch + 1, 1 << (latest_epoch // MAX_LOSS_POINT_COUNT).bit_length())
 
 
+def _thin_curve(losses: dict[int, float]) -> dict[int, float]:
+    """Keep the latest point, and the first of each stride."""
+    stride = select_loss_epochs(max(losses)).step
+    first_epochs = {epoch // stride: epoch for epoch in sorted(losses, reverse=True)}
+    return {epoch: losses[epoch] for epoch in (max(losses), *first_epochs.values())}
+
+
 @contextlib.asynccontextmanager
 async def limit_time_share(share: float) -> AsyncIterator[None]:
     """Sleep after the block, so that it takes `share` of the time. Time in which the process did not run is free."""
@@ -71,6 +79,9 @@ class Monitor:
         self._probe_executor = ThreadPoolExecutor(1, thread_name_prefix="probe")  # An evaluation can last many epochs.
         self._samples: deque[_Sample] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._losses: dict[int, float] = {}
+        self._curve = (
+            node.archive.read_value(CURVE_KEY, dict[int, float]) or {}
+        )  # With the losses of earlier processes.
         self._merged_counts: dict[int, int] = {}  # By recent epoch.
         self._uniform_loss = math.log(self._config.model.vocabulary_size)
         self._baseline = read_baseline(node.archive)
@@ -170,7 +181,7 @@ class Monitor:
         else:  # The task may sleep for longer than the cache's timeout, and its next point starts from that tip.
             history.renew_cache()
         return LossesView(
-            points=[LossPoint(epoch, loss) for epoch, loss in sorted(self._losses.items())],
+            points=[LossPoint(epoch, loss) for epoch, loss in sorted(self._curve.items())],
             first_available_epoch=self._first_curve_epoch,
             stride_epochs=select_loss_epochs(self.node.tip.state.epoch).step,
             pending_count=len(self._list_missing_epochs()),
@@ -252,7 +263,7 @@ class Monitor:
     def _list_missing_epochs(self) -> list[int]:
         latest_epoch = self.node.tip.state.epoch
         epochs = select_loss_epochs(latest_epoch)
-        covered = {epoch - epoch % epochs.step for epoch in self._losses}
+        covered = {epoch - epoch % epochs.step for epoch in self._curve}
         missing = [
             epoch for epoch in epochs if epoch not in covered and self._first_curve_epoch <= epoch < latest_epoch
         ]
@@ -310,17 +321,18 @@ class Monitor:
             await self._store_baseline(baseline)
 
     async def _store_baseline(self, baseline: LossBaseline) -> None:
-        self._baseline, write_values = baseline, self.node.archive.write_values
+        self._baseline = baseline
+        await self._write_values({BASELINE_KEY: baseline})
+
+    async def _write_values(self, values: dict[str, object]) -> None:
         with contextlib.suppress(OSError):  # The node reports a failing disk itself.
-            await asyncio.get_running_loop().run_in_executor(self._executor, write_values, {BASELINE_KEY: baseline})
+            await asyncio.get_running_loop().run_in_executor(self._executor, self.node.archive.write_values, values)
 
     async def _evaluate_tip(self, tip: Tip) -> float | None:
         if (loss := await self._compute_loss(tip, VALIDATION_TOKEN_COUNT)) is None:
             return None
         await self._update_baseline(tip, loss)
-        self._losses[tip.state.epoch] = loss
-        latest_epoch = max(self._losses)
-        stride = select_loss_epochs(latest_epoch).step
-        first_epochs = {epoch // stride: epoch for epoch in sorted(self._losses, reverse=True)}
-        self._losses = {epoch: self._losses[epoch] for epoch in (latest_epoch, *first_epochs.values())}
+        self._losses = _thin_curve(self._losses | {tip.state.epoch: loss})
+        self._curve = _thin_curve(self._curve | {tip.state.epoch: loss})
+        await self._write_values({CURVE_KEY: self._curve})
         return loss

@@ -9,6 +9,7 @@ from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.mountain_range import find_leaf, read_leaf_path
 from loom_mesh.errors import ChainError, ForkError
+from loom_mesh.storage.layout import StorageLayout
 from loom_mesh.stored_runs.progress import ProgressLog
 
 _PROGRESS_MESSAGE = (
@@ -43,10 +44,12 @@ class LightClient:
     def __init__(self, source: LedgerSource, verified_state: ChainState | None = None) -> None:
         """`verified_state` replaces the genesis. A trusted checkpoint must not precede it."""
         self._source, self._rules = source, source.rules
+        self._layout = StorageLayout(source.rules.genesis.config, source.rules.genesis.plan)
         self._max_followed_count = 2 * source.rules.genesis.config.mesh.snapshot_interval_epochs
         self._state = verified_state or source.rules.create_initial_state()  # The latest verified one.
         self._latest: VerifiedEpoch | None = None
         self._fork_error: ForkError | None = None
+        self._probes: dict[int, tuple[LedgerEntry, ChainState]] = {}  # Of the bisection's targets, with their parents.
         epoch, block_hash = source.trusted_checkpoint or (self._state.epoch, self._state.block_hash)
         if epoch > self._state.epoch:
             self._skip_to_epoch(self._read_known_epoch(epoch, block_hash))
@@ -66,14 +69,15 @@ class LightClient:
             raise self._fork_error
         # A bisection returns to the epochs that it has probed, which a node that lacked them has fetched by then.
         target_epochs, progress = [epoch], ProgressLog(_PROGRESS_MESSAGE, epoch)
+        self._probes.clear()
         while self._state.epoch < epoch:
             progress.report_epoch(self._state.epoch)
             if (stride := target_epochs[-1] - self._state.epoch) == 0:
-                target_epochs.pop()
+                self._probes.pop(target_epochs.pop(), None)
             elif stride <= self._max_followed_count:
                 self._follow_entry(self._source.read_entry(self._state.epoch + 1))
             elif not self._try_skip(target_epochs[-1]):
-                target_epochs.append(self._state.epoch + stride // 2)
+                target_epochs.append(self._select_probe_epoch(stride))
         if self._latest and self._latest.state.epoch == epoch:
             return self._latest
         return self._read_known_epoch(epoch, self.read_block_hash(epoch))
@@ -87,6 +91,12 @@ class LightClient:
     def read_history_path(self, epoch: int) -> list[bytes]:
         """Return the verified inner nodes above `epoch` in the mountain range of `verified_epoch`."""
         return self._prove_ancestor(epoch, self._state)[1]
+
+    def _select_probe_epoch(self, stride: int) -> int:
+        """A node stores the state before each segment. Any other old one costs it up to a segment of transitions."""
+        midpoint = self._state.epoch + stride // 2
+        starts = (self._layout.find_segment_start(midpoint) + 1 + step for step in (0, self._layout.segment_epochs))
+        return next((epoch for epoch in starts if 0 < epoch - self._state.epoch < stride), midpoint)
 
     def _follow_entry(self, entry: LedgerEntry) -> None:
         block, state = entry.block, self._state
@@ -125,14 +135,19 @@ class LightClient:
         return self._verify_entry(self._source.read_parent_state(entry.block), entry)
 
     def _try_skip(self, epoch: int) -> bool:
-        entry = self._source.read_entry(epoch)
-        if entry.block.epoch != epoch:
-            raise ChainError(epoch, f"the source returned the block of epoch {entry.block.epoch}")
-        parent = self._source.read_parent_state(entry.block)
+        entry, parent = self._probes.pop(epoch) if epoch in self._probes else self._read_probe(epoch)
         can_skip = can_skip_to_block(self._rules, self._state, parent, CertifiedBlock(entry.block, entry.certificate))
         if can_skip:
             self._skip_to_epoch(self._verify_entry(parent, entry))
+        else:
+            self._probes[epoch] = entry, parent
         return can_skip
+
+    def _read_probe(self, epoch: int) -> tuple[LedgerEntry, ChainState]:
+        entry = self._source.read_entry(epoch)
+        if entry.block.epoch != epoch:
+            raise ChainError(epoch, f"the source returned the block of epoch {entry.block.epoch}")
+        return entry, self._source.read_parent_state(entry.block)
 
     def _skip_to_epoch(self, verified: VerifiedEpoch) -> None:
         known = self._state

@@ -1,6 +1,7 @@
 """The `RunReader` of the genesis version that nodes run."""
 
 import functools
+import logging
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -40,6 +41,10 @@ from loom_mesh.stored_runs.interface import (
     RunSource,
     TrustedCheckpoint,
 )
+
+logger = logging.getLogger(__name__)
+
+LARGE_MESH_NODE_COUNT = 1000  # One step of the light client then takes seconds.
 
 
 class LiveReader:
@@ -181,6 +186,9 @@ class LiveReader:
         return functools.partial(create_learner, config, options.data_location, *machine)
 
     def _get_client(self) -> LightClient:
+        node_count = max(len(self.genesis.members), self.genesis.config.mesh.expected_node_count or 0)
+        if self._client is None and node_count >= LARGE_MESH_NODE_COUNT:
+            logger.warning("verifying the chain of about %d nodes", node_count)
         self._client = self._client or LightClient(self.archive)
         return self._client
 

@@ -4,11 +4,13 @@ import argparse
 import contextlib
 import time
 
+from loom_mesh.api.http_client import ApiError, fetch_json
+from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.export_certificate import CERTIFICATE_FILE_NAME
 from loom_mesh.audit.export_files import check_export_files
 from loom_mesh.audit.run_readers import verify_block_hash, verify_certified_hashes
 from loom_mesh.cli.files import read_json
-from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields
+from loom_mesh.cli.formatting import create_progress_bar, format_duration, print_fields, print_warning
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_path
 from loom_mesh.cli.sources import (
     create_replay_options,
@@ -43,6 +45,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         last_epoch = select_epoch(reader, arguments.last_epoch)
         if last_epoch == 0:
             return _verify_finished_successor(reader, arguments)
+        _warn_of_missing_history(arguments.source)
         worker_count = select_replay_workers(reader, arguments, last_epoch * reader.header.group_count)
         result = _replay_run(reader, arguments, last_epoch, worker_count)
     print_fields(
@@ -55,6 +58,15 @@ def run_command(arguments: argparse.Namespace) -> int:
         ]
     )
     return 0
+
+
+def _warn_of_missing_history(location: str) -> None:
+    with contextlib.suppress(ApiError):  # A node of another release may have another status.
+        if is_url(location) and fetch_json(location, "/v1/status", NodeStatus).lacks_history:
+            print_warning(
+                "this node lacks old epochs, and may fetch only a few per new epoch within its traffic cap; "
+                "a founder, or a node or observer with --keep-history, is faster"
+            )
 
 
 def _verify_finished_successor(reader: RunReader, arguments: argparse.Namespace) -> int:

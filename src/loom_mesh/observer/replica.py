@@ -77,7 +77,7 @@ class Replica:
         return entry is not None and all(map(self.archive.store.has_blob, list_part_digests(entry.manifest)))
 
     def fetch_old_epoch(self, source: Source, epoch: int, needs_delta: bool) -> None:
-        """Store the entries of its segment up to `epoch`, and the proof of `epoch`."""
+        """Store the proof of `epoch`, and the entries of its segment, from which its state follows."""
         archive, state = self.archive, self.state
         if not epoch:
             if not self.has_epoch(0):
@@ -85,7 +85,7 @@ class Replica:
             return
         client, start_epoch = LightClient(source.archive, state), archive.layout.find_segment_start(epoch)
         if not all(map(archive.find_entry, range(start_epoch + 1, epoch + 1))) or not self._has_state(start_epoch):
-            last_epoch = min(start_epoch + archive.layout.segment_epochs, state.epoch) if needs_delta else epoch
+            last_epoch = min(start_epoch + archive.layout.segment_epochs, state.epoch)
             self._store_entries(source, client, start_epoch, last_epoch, is_latest=False)
         try:
             archive.read_history_path(epoch, state)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
+from tqdm import tqdm
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli.invitation_line import InvitationLine, format_line
@@ -96,7 +97,7 @@ class SignupStore:
         records = [create_record(line, "") for line in lines]
         rows = [
             (record.invitation_id, msgspec.json.encode(record), format_line(line))
-            for record, line in zip(records, lines, strict=True)
+            for record, line in zip(records, tqdm(lines, "Encoding", leave=False, disable=None), strict=True)
         ]
         with self._open_transaction() as database:
             database.execute(
