@@ -61,10 +61,12 @@ class EpochAnalysis:
     def get_time(self, name, epoch, share=QUORUM_QUANTILE, hosts=None):
         return get_quantile(self.list_times(name, epoch, hosts), share)
 
-    def get_threshold_time(self, name, epoch, group):
-        """Return the time of the event at the threshold-th member. Hostile members record no events."""
-        times = self.list_times(name, epoch, self.list_attesters(epoch, group))
-        return max(times[: self.get_assignment(epoch).era.threshold - 1], default=-math.inf)
+    def get_deciding_time(self, name, stage, epoch, group):
+        """Return the time of the event at the last member before the attestation. Hostile members record no events."""
+        members = self.list_attesters(epoch, group)
+        attestation_time = self.get_time(f"attested{stage}", epoch, 0, members)
+        times = self.list_times(name, epoch, members)[: self.get_assignment(epoch).era.threshold]
+        return max((time for time in times if time < attestation_time), default=-math.inf)
 
     def get_attestation_time(self, stage, epoch, group):
         return self.get_time(f"attested{stage}", epoch, ATTESTATION_QUANTILE, self.list_attesters(epoch, group))
@@ -81,7 +83,7 @@ class EpochAnalysis:
             time, group = max((self.get_attestation_time(stage, epoch, group), group) for group in groups)
             milestones.append(("delta" if stage == topology.round_count else "partial averages", time))
             milestones.append(
-                (f"attestation of merge {stage}", self.get_threshold_time(f"merged{stage}", epoch, group))
+                (f"attestation of merge {stage}", self.get_deciding_time(f"merged{stage}", stage, epoch, group))
             )
         time, group = max(
             (self.get_sketch_time(epoch, item), item) for item in groups if shares[item] or not any(shares)
@@ -115,14 +117,14 @@ class EpochAnalysis:
                     epoch -= 1
                 charge_time("release", self.get_time("finalized", epoch, 0.5))
                 continue
-            charge_time("attestation of training", self.get_threshold_time("task_finished", epoch, group))
+            charge_time("attestation of training", self.get_deciding_time("task_finished", 0, epoch, group))
             epoch = self.trace_training(epoch, group, charge_time)
         return {cause: round(seconds / len(self.epochs), 1) for cause, seconds in totals.most_common() if seconds}
 
     def trace_training(self, epoch, group, charge_time):
         """Follow the deciding member back to a task that waited for its base. Return the epoch of that base."""
         finish_time, events = (
-            self.get_threshold_time("task_finished", epoch, group),
+            self.get_deciding_time("task_finished", 0, epoch, group),
             self.events["task_finished", epoch],
         )
         host = next(
@@ -171,6 +173,7 @@ class EpochAnalysis:
             f"median={statistics.median(periods):.1f} p99={get_quantile(periods, 0.99):.0f} max={max(periods):.0f} "
             f"tokens/s={(last.merged_token_count - first.merged_token_count) / sum(periods):.0f} "
             f"merged={statistics.fmean([statistics.fmean(self.list_merged_shares(e)) for e in trained] or [0]):.3f} "
+            f"task={statistics.fmean(self.get_assignment(epoch).task_seconds for epoch in self.epochs):.1f} "
             f"failed_views={sum(chain[epoch].entry.certificate.topic.index for epoch in self.epochs)} "
             f"resets={len(resets)} window={max(records.window_bytes) / genesis.plan.traffic_cap_bytes:.2f} "
             f"{dict(Counter(item.invariant for item in records.violations))}"
