@@ -4,7 +4,9 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
+from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability, get_weight
 from loom_mesh.chain.planner import create_plan, estimate_aggregator_bytes, list_control_bytes, plan_exchange
@@ -75,3 +77,21 @@ def test_nearly_all_home_links_get_parents_and_fast_ones_send_more(node_count):
         for low, high in ((0, 0.4), (1.2, 1.5))
     )
     assert sum(fast) / len(fast) > 3 * sum(slow) / len(slow)
+
+
+@pytest.mark.parametrize("node_count", [64, 512, 2000])
+def test_slow_members_send_no_sketch_first_and_the_others_stay_within_the_planned_uploads(node_count):
+    generator = random.Random(node_count)
+    _, era = draw_era(generator, RunConfig(), node_count, (0.1, 0.6, 0.3), 0.5)
+    slow_nodes = {node for members in era.groups for node in generator.sample(members, 3 * len(members) // 8)}
+    era, plan = replace(era, slow_members=encode_mask(build_mask(slow_nodes))), era.exchange
+    topology = plan.topology
+    schedule = TrafficSchedule(era, topology.list_initial_mergers())
+    trees = list(map(schedule.get_output_tree, range(topology.output_count)))
+    assert all(slow_nodes.isdisjoint(tree.sources) for tree in trees[: topology.group_count * topology.slice_count])
+    assert sum(len(tree.parents) for tree in trees) >= 0.98 * sum(
+        len({*tree.receivers} - {*tree.sources}) for tree in trees
+    )
+    for node in range(node_count):
+        if not schedule.list_relayed_outputs(node) and get_reachability(era.links[node]) != PUBLIC:
+            assert schedule.count_traffic(node).outbound_bytes <= plan.max_upload_bytes + plan.spare_bytes

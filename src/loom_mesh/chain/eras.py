@@ -12,6 +12,7 @@ from fractions import Fraction
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import derive_initial_beacon, shuffle_nodes
+from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.caching import cache_latest_call
 from loom_mesh.chain.candidates import LAG_EPOCHS, select_candidates
 from loom_mesh.chain.config import MeshConfig
@@ -26,6 +27,7 @@ from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachab
 from loom_mesh.chain.planner import plan_exchange
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, ChainState, Era
+from loom_mesh.chain.task_sizes import list_slow_members
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_frozen_threshold, count_hostile_nodes
 from loom_mesh.crypto.hashing import hash_values
 
@@ -84,7 +86,8 @@ def _draw_era(genesis: Genesis, state: ChainState, start_epoch: int, is_schedule
         groups = tuple(tuple(filter(registry.__contains__, order[start:end])) for start, end in bounds)
         size, limit = min(MAX_ATTESTER_COUNT, max(map(len, groups))), compute_group_limit(mesh, draw_limit, group_count)
         threshold = compute_frozen_threshold(order, registry, size, mesh, limit)
-        return Era(start_epoch, seed, groups, threshold, len(order), exchange, links, is_provisional)
+        era = Era(start_epoch, seed, groups, threshold, len(order), exchange, links, is_provisional)
+        return replace(era, slow_members=encode_mask(build_mask(list_slow_members(state, era))))
 
     if genesis.predecessor is None if is_founding else is_scheduled:
         draw_limit = compute_scheduled_limit(mesh, 1 if is_founding else start_epoch)

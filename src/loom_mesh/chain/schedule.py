@@ -8,12 +8,14 @@ without a parent requests the chunk instead, which both ends reserve first.
 import functools
 import heapq
 import itertools
+import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.links import get_reachability, get_weight
 from loom_mesh.chain.planner import SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.reachability import can_connect, is_public
@@ -35,6 +37,7 @@ class Tree:
     sources: Sequence[int]
     receivers: Sequence[int]  # Ascending. They may include sources.
     arrival_times: dict[int, float]  # Of all its nodes, each after its parent. Sources have time 0.
+    producers: Sequence[int] = ()  # All nodes that compute the chunk, including those that are too slow to be sources.
     parents: dict[int, int] = field(default_factory=dict)
     child_counts: Counter[int] = field(default_factory=Counter)
 
@@ -128,7 +131,7 @@ class TrafficSchedule:
             topology, role = self._topology, self._topology.get_role(output)
             is_delta = output in topology.delta_outputs
             outputs = topology.delta_outputs if is_delta else topology.list_outputs(role)
-            sources = [self._list_members(topology.get_role(other)) for other in outputs]
+            sources = [self._list_sources(topology.get_role(other)) for other in outputs]
             if is_delta:
                 # Each tree starts with its own share of the nodes, so that most nodes relay only one part.
                 all_sources = set(itertools.chain(*sources))
@@ -138,10 +141,12 @@ class TrafficSchedule:
                 receivers = [share + others for share in shares]
             else:
                 receivers = [self._order_receivers(self._list_members(topology.get_consumer(item))) for item in outputs]
-            max_count = self._plan.count_max_uploads(topology.get_stage(role))
-            spare_count = self._plan.spare_bytes // self.get_part_bytes(output) if is_delta else 0
-            trees = self._build_trees(sources, receivers, max_count, spare_count, is_delta)
-            self._output_trees.update(zip(outputs, trees, strict=True))
+            stage = topology.get_stage(role)
+            count_max_children = functools.cache(functools.partial(self._count_max_children, stage))
+            durations = self._delta_durations if is_delta and stage else self._durations
+            trees = self._build_trees(sources, receivers, count_max_children, durations, is_delta)
+            for item, tree in zip(outputs, trees, strict=True):
+                self._output_trees[item], tree.producers = tree, self._list_members(topology.get_role(item))
             for item in () if is_delta else outputs:
                 self._add_input_relays(self._output_trees[item], self._list_input_relays(item))
         return self._output_trees[output]
@@ -171,10 +176,50 @@ class TrafficSchedule:
 
     @functools.cached_property
     def _durations(self) -> dict[int, float]:
-        """By link, the time per chunk. The fewer nodes are public, the more votes and certificates each one carries."""
-        links = self._era.links
-        slowdown = min(MAX_PUBLIC_SLOWDOWN, len(links) / max(1, sum(map(self._is_public, self._nodes))))
-        return {link: (slowdown if is_public(get_reachability(link)) else 1) / get_weight(link) for link in set(links)}
+        """By node, the time per chunk. The fewer nodes are public, the more votes and certificates each one carries."""
+        links = self._links
+        slowdown = min(MAX_PUBLIC_SLOWDOWN, len(links) / max(1, sum(map(self._is_public, links))))
+        return {node: (slowdown if self._is_public(node) else 1) / get_weight(link) for node, link in links.items()}
+
+    @functools.cached_property
+    def _delta_durations(self) -> dict[int, float]:
+        """The members that send a group's sketch for the slow ones relay less of the merged delta."""
+        return {
+            node: duration * (1 if node in self._slow_nodes else self._source_factors[self._group_indices[node]])
+            for node, duration in self._durations.items()
+        }
+
+    @functools.cached_property
+    def _source_factors(self) -> list[float]:
+        """By group, the members per source of its sketch."""
+        return [len(members) / max(1, len(self._list_sources(group))) for group, members in enumerate(self._era.groups)]
+
+    @functools.cached_property
+    def _slow_nodes(self) -> set[int]:
+        """Where few public nodes must supply the others, the mergers need every possible source."""
+        is_scarce = self._plan.relay_factor > 1 and self._topology.round_count > 0
+        mask = 0 if is_scarce else decode_mask(self._era.slow_members)
+        return {node for index, node in enumerate(self._links) if mask >> index & 1}
+
+    def _list_sources(self, role: int) -> Sequence[int]:
+        members = self._list_members(role)
+        return members if self._topology.get_stage(role) else [node for node in members if node not in self._slow_nodes]
+
+    def _count_max_children(self, stage: int, node_id: int) -> int:
+        """Return the limit for the outputs of `stage`. Sketches and delta together stay within the planned uploads."""
+        plan, round_count = self._plan, self._topology.round_count
+        count = plan.count_max_uploads(stage)
+        if self._is_public(node_id) or 0 < stage < round_count:
+            return count
+        if round_count == 0:
+            return count + plan.spare_bytes // plan.part_bytes[0]
+        sketch_count = plan.count_max_uploads(0)
+        delta_bytes = plan.count_max_uploads(round_count) * plan.part_bytes[-1] + plan.spare_bytes
+        extra_count = -sketch_count
+        if node_id not in self._slow_nodes:
+            extra_share = self._source_factors[self._group_indices[node_id]] - 1
+            extra_count = min(math.ceil(extra_share * sketch_count), delta_bytes // 2 // plan.part_bytes[0])
+        return (delta_bytes - extra_count * plan.part_bytes[0]) // plan.part_bytes[-1] if stage else count + extra_count
 
     @functools.cached_property
     def _hubs(self) -> list[int]:
@@ -227,7 +272,7 @@ class TrafficSchedule:
             if holders := list_reachable(node, holders):
                 parent = tree.parents[node] = min(holders, key=tree.child_counts.__getitem__)
                 tree.child_counts[parent] += 1
-                delay = FORWARDING_DELAY + tree.child_counts[parent] * self._durations[self._links[parent]]
+                delay = FORWARDING_DELAY + tree.child_counts[parent] * self._durations[parent]
                 tree.arrival_times[node] = tree.arrival_times[parent] + delay
 
         if isolated_nodes := [
@@ -248,26 +293,23 @@ class TrafficSchedule:
         order = self._order_receivers(nodes)
         public_nodes = list(filter(self._is_public, order))[: ROOT_COUNT // 2]  # Every origin can reach them.
         roots = list(dict.fromkeys(public_nodes + order))[:ROOT_COUNT]
-        return self._build_trees([roots], [order], round(max_child_count * self._plan.relay_factor), 0, True)[0]
+        max_count = round(max_child_count * self._plan.relay_factor)
+        return self._build_trees([roots], [order], lambda _: max_count, self._durations, True)[0]
 
     def _build_trees(
         self,
         sources: Sequence[Sequence[int]],
         receivers: Sequence[list[int]],
-        max_child_count: int,
-        spare_count: int,
+        count_max_children: Callable[[int], int],
+        durations: dict[int, float],
         has_relays: bool,
     ) -> list[Tree]:
-        """Build trees that use the uplinks at the same time.
-
-        A node has at most `max_child_count` children in all of them, and `spare_count` more unless it is public.
-        """
+        """Build trees that use the uplinks at the same time. `count_max_children` limits a node in all of them."""
         links = self._links
         trees = [
-            Tree(nodes, sorted(set(others)), dict.fromkeys(nodes, 0.0))
+            Tree(nodes, sorted(set(others)), dict.fromkeys(nodes, 0.0), nodes)
             for nodes, others in zip(sources, receivers, strict=True)
         ]
-        durations = self._durations
         idle_times: dict[int, float] = {}
         child_counts: Counter[int] = Counter()
         # By tree and reachability class: each holder, under a lower bound on the time of its next delivery.
@@ -275,7 +317,7 @@ class TrafficSchedule:
 
         def compute_delivery_time(index: int, holder: int) -> float:
             start_time = max(idle_times.get(holder, 0.0), trees[index].arrival_times[holder] + FORWARDING_DELAY)
-            return start_time + durations[links[holder]]
+            return start_time + durations[holder]
 
         def add_holder(index: int, holder: int) -> None:
             heap = heaps[index].setdefault(get_reachability(links[holder]), [])
@@ -286,7 +328,7 @@ class TrafficSchedule:
             usable = [heap for other, heap in heaps[index].items() if can_connect(reachability, other)]
             while heap := min(filter(None, usable), key=lambda heap: heap[0], default=None):
                 time, parent = heapq.heappop(heap)
-                if child_counts[parent] >= max_child_count + spare_count * (not self._is_public(parent)):
+                if child_counts[parent] >= count_max_children(parent):
                     continue
                 if time < compute_delivery_time(index, parent):
                     add_holder(index, parent)

@@ -143,6 +143,7 @@ class Era(Record, frozen=True):
     links: bytes  # One per member, in the order of `groups`. See chain/links.py.
     is_provisional: bool = False  # Many of its links are guesses, so it has no tasks and ends once they are corrected.
     early_draw_count: int = 0  # Since the latest scheduled draw, its own included.
+    slow_members: bytes = b""  # A bitmap, in the order of `links`. They finish tasks late, so they send no sketches.
 
     @property
     def group_count(self) -> int:

@@ -7,6 +7,7 @@ changes it by a few percent at most, so honest leaders undo a false declaration.
 omitted or attests its own `Lateness`, and recovers slowly. See journal/task-sizes.md.
 """
 
+import itertools
 import math
 from collections.abc import Collection, Mapping, Sequence
 
@@ -17,10 +18,12 @@ from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import BlockContent, Certificate, Kind, Lateness, TaskDeclaration, Topic
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment, ChainState, Era, TaskFeedback
+from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 
 # Of a group, the share that keeps up besides the threshold. A slower member loses the private state, so it cannot
 # replace one that crashes or withholds its signature.
 RESERVE_SHARE = 1 / 8
+SLOW_SPEED_SHARE = 0.95  # Of the pacing member's speed. Equal machines measure slightly different ones.
 MAX_TASK_SIZE_RATIO = 8  # Between a task size that follows the members' speeds and the configured one.
 MAX_DURATION_STEP = 1.05
 MIN_MILLISECONDS = 20  # From there, a step survives the rounding.
@@ -64,6 +67,17 @@ def limit_task_size(capacity: float, configured_count: float) -> int:
 def count_pacing_members(threshold: int, member_count: int) -> int:
     """Return how many of a group's fastest members should finish each task in time."""
     return max(threshold + math.ceil(RESERVE_SHARE * member_count), member_count // 2 + 1)
+
+
+def list_slow_members(state: ChainState, era: Era) -> list[int]:
+    """Return the indices in `era.links` of the members that have declared a lower speed than their group's pace."""
+    is_slow: list[bool] = []
+    for members in era.groups:
+        speeds = [state.accounts[node_id].profile.tokens_per_second or math.inf for node_id in members]
+        fastest = sorted(speeds[:MAX_ATTESTER_COUNT], reverse=True)
+        pace = min(fastest[: count_pacing_members(era.threshold, len(fastest))], default=math.inf)
+        is_slow += (speed < SLOW_SPEED_SHARE * pace < math.inf for speed in speeds)
+    return list(itertools.compress(itertools.count(), is_slow))
 
 
 def list_task_sizes(state: ChainState, era: Era, start_epochs: Sequence[int], config: RunConfig) -> tuple[int, ...]:

@@ -215,7 +215,7 @@ class Channel:
         is_first = route.key not in self._chunks
         self._chunks[route.key] = self._chunks[versioned_key] = data
         if sender == self.node_id:
-            self.resolver.cancel_fetch(route.key, is_computed=sender in route.tree.sources)
+            self.resolver.cancel_fetch(route.key, is_computed=sender in route.tree.producers)
         self.server.publish_chunk(route.key if is_first else versioned_key, sender, self._find_leader(route.key.index))
 
     def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record) -> None:
@@ -300,10 +300,11 @@ class Channel:
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
         is_near_sources = self._is_among_first(route, CLIENTS_PER_SOURCE * len(route.tree.sources))
         sources = self.select_peers(route.tree.sources, 2 * is_near_sources)
+        sources += self.select_peers(route.tree.producers, is_near_sources)
         holders = self.resolver.get_parent(route.key.stream), *known, *backups, *sources
         children = self.server.list_subscribers(route.key.stream, route.key.index)
         reachable = sorted((node for node in holders if node is not None and self._can_reach(node)), key=self._is_slow)
-        others = [node for node in reachable if node not in children or node in route.tree.sources]
+        others = [node for node in reachable if node not in children or node in route.tree.producers]
         return others if len(set(others)) >= BACKUP_COUNT else reachable
 
     def _may_speculate(self, node_id: int) -> bool:
