@@ -13,6 +13,7 @@ from loom_mesh.exchange.channel import MIN_WAIT_TASKS, Channel
 
 MIN_PROMPT_OMISSION_GROUP_COUNT = 8  # With fewer groups, one that a block has omitted is awaited once more.
 TASKS_PER_PENDING_SHARE = 3  # Waiting pays in proportion to the updates that are at stake.
+SIZED_TASKS_PER_SHARE = 2  # The same, beyond the planned time. At 1, the wait would cost as much as the omission.
 STAGE_WAIT_HOPS = 12  # For a vote timeout and a round of queries.
 UNLIKELY_WAIT_SHARE = 0.4  # Of a stage's transfer time.
 USUAL_TRANSFER_SHARE = 0.6  # Of the same: the time without repairs.
@@ -80,17 +81,18 @@ class Deadlines:
     def _may_merge_early(self, outputs: range, missing: Collection[int]) -> bool:
         """With two rounds, a merge is due before the previous block. Full windows would explain `missing` inputs."""
         channel, is_merge = self._channel, outputs != self._topology.delta_outputs
-        is_few = len(missing) <= MAX_EARLY_MISSING_SHARE * len(outputs)
+        is_few = len(missing) <= max(1, MAX_EARLY_MISSING_SHARE * len(outputs))
         return is_merge and is_few and channel.is_in_window(self._assignment.epoch) and channel.has_room(0)
 
     def _estimate_grace_seconds(self, outputs: range, lead: int) -> float:
         """Return the time from the block `lead` epochs earlier until the mergers omit a minority of the sketches."""
         channel, topology, timing = self._channel, self._topology, self._channel.local.timing
-        task_seconds = max(self._assignment.task_seconds, channel.task_seconds / MAX_PLAN_ERROR)
+        measured_seconds = min(channel.task_samples, default=channel.task_seconds)  # The same in a late group.
+        task_seconds = max(self._assignment.task_seconds, measured_seconds / MAX_PLAN_ERROR)
         remaining_seconds = topology.round_count * USUAL_TRANSFER_SHARE * self.estimate_transfer_seconds()
         remaining_seconds += 2 * timing.estimate_phase_seconds(len(channel.local.state.registry))
         pending_share = len(set(self._list_pending_groups(outputs))) / topology.group_count
-        extra_seconds = max(TASKS_PER_PENDING_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)
+        extra_seconds = max(SIZED_TASKS_PER_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)
         planned_seconds = max(0, lead * PLANNED_EPOCH_TASKS * task_seconds - remaining_seconds)
         return lead * self._limit_wait((planned_seconds + extra_seconds) / lead)
 
