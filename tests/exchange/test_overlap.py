@@ -1,0 +1,128 @@
+"""Deadlines for sized tasks, the early release of sketches, and the paths that the exchange uses."""
+
+import itertools
+import statistics
+from collections import defaultdict
+
+import msgspec
+import pytest
+
+from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
+from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.exchange.attestation import RoleVoter
+from loom_mesh.exchange.channel import Channel, is_output_stream
+from loom_mesh.network.chunks import Chunk
+from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint, classify_payload
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
+
+TASK_SECONDS = 6
+DIRECT = {"group_count": 4, "max_hostile_fraction": 0.05, "era_epochs": 64, "pipeline_depth": 3}
+ONE_ROUND = DIRECT | {"group_count": 8, "max_direct_group_count": 0}
+TWO_ROUNDS = ONE_ROUND | {"group_count": 9, "max_fan_in": 3}
+
+
+def list_periods(simulation, epochs):
+    chain = simulation.monitor.chain
+    return [chain[epoch].time - chain[epoch - 1].time for epoch in epochs]
+
+
+def delay_training_votes(monkeypatch, group, get_delay_seconds):
+    cast_vote = RoleVoter.cast_vote
+
+    def cast_late_vote(voter, digest):
+        delay_seconds = get_delay_seconds(voter._assignment.epoch) if voter._role == group else 0
+        voter._channel.outbox.call_later(delay_seconds, lambda: cast_vote(voter, digest))
+
+    monkeypatch.setattr(RoleVoter, "cast_vote", cast_late_vote)
+
+
+def start_sized_mesh(mesh_settings):
+    mesh_settings = mesh_settings | {"task_seconds": TASK_SECONDS}
+    node_count = 4 * mesh_settings["group_count"]
+    return Simulation(create_small_config(mesh_settings, node_count=node_count, training_seconds=TASK_SECONDS))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mesh_settings", [DIRECT, ONE_ROUND, TWO_ROUNDS], ids=["direct", "one round", "two rounds"])
+def test_group_that_stops_attesting_costs_less_than_one_epoch_at_a_time(monkeypatch, mesh_settings):
+    group = mesh_settings["group_count"] - 1
+    delay_training_votes(monkeypatch, group, lambda epoch: 1000 * (epoch >= 10))
+    simulation = start_sized_mesh(mesh_settings)
+    assert simulation.run_to_epoch(20)
+    assert simulation.monitor.records.violations == []
+    manifests = (simulation.monitor.chain[epoch].entry.manifest for epoch in range(10, 21))
+    assert {tuple(list_merged_groups(manifest)) for manifest in manifests} == {tuple(range(group))}
+    periods = list_periods(simulation, range(10, 21))
+    assert max(periods) < 2 * TASK_SECONDS
+    assert statistics.median(periods) < 1.25 * TASK_SECONDS
+
+
+@pytest.mark.slow
+def test_sketch_that_appears_near_the_deadline_fails_no_view(monkeypatch):
+    """Every third epoch, one group is later. The delays cross the deadline in steps below a broadcast's time."""
+    delays = {9 + 3 * index: 9 + 0.5 * index for index in range(20)}
+    delay_training_votes(monkeypatch, 3, lambda epoch: delays.get(epoch, 0))
+    simulation = start_sized_mesh(DIRECT)
+    assert simulation.run_to_epoch(max(delays))
+    entries = [simulation.monitor.chain[epoch].entry for epoch in delays]
+    assert {len(list_merged_groups(entry.manifest)) for entry in entries} == {3, 4}
+    assert [entry.certificate.topic.index for entry in entries] == [0] * len(delays)
+
+
+def test_sketches_leave_during_the_vote_phases_two_epochs_earlier():
+    simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
+    times = defaultdict(dict)
+    for time, host_index, name, fields in simulation.monitor.records.events:
+        times[name, fields.get("epoch")][host_index] = time
+    for epoch, host_index in itertools.product(range(8, 14), range(16)):
+        assert times["delta_ready", epoch - 2][host_index] <= times["released", epoch][host_index]
+        assert times["finalized", epoch - 3][host_index] <= times["released", epoch][host_index]
+    pairs = itertools.product(range(8, 14), range(16))
+    assert (
+        statistics.fmean(
+            times["released", epoch][index] < times["finalized", epoch - 2][index] for epoch, index in pairs
+        )
+        > 0.5
+    )
+
+
+@pytest.mark.slow
+def test_exchange_opens_no_path_in_healthy_epochs_or_at_the_start_of_an_announced_era(monkeypatch):
+    send_message, first_contacts = ObservedEndpoint.send_message, []
+
+    def record_message(endpoint, peer, payload, *arguments, **options):
+        label, message = classify_payload(payload)
+        is_exchange = label == "ResultVote" or (label.startswith("Chunk") and is_output_stream(message.key.stream))
+        if is_exchange and endpoint.get_silent_seconds(peer.transport_key) == float("inf"):
+            first_contacts.append((simulation.monitor.latest_state.epoch, label))
+        send_message(endpoint, peer, payload, *arguments, **options)
+
+    monkeypatch.setattr(ObservedEndpoint, "send_message", record_message)
+    links = {"outbound_only_fraction": 0.7, "training_seconds": 3}
+    simulation = Simulation(create_small_config(ONE_ROUND, node_count=64, **links))
+    assert simulation.run_to_epoch(70)
+    assert simulation.monitor.latest_state.assignments[0].era.start_epoch == 65
+    assert [item for item in first_contacts if item[0] >= 24] == []
+    assert max(list_periods(simulation, range(62, 71))) < 1.5 * statistics.median(
+        list_periods(simulation, range(24, 62))
+    )
+
+
+@pytest.mark.parametrize(
+    "mesh_settings", [DIRECT, TWO_ROUNDS | {"group_count": 4, "max_fan_in": 2}], ids=["direct", "merged"]
+)
+def test_planned_part_size_bounds_every_part_in_its_message(monkeypatch, mesh_settings):
+    publish_chunk, spare_bytes = Channel.publish_chunk, []
+
+    def record_chunk(channel, route, data, sender, version=b""):
+        if is_output_stream(route.key.stream):
+            key = msgspec.structs.replace(route.key, index=2**31 - 1, digest=version)
+            spare_bytes.append(
+                route.max_bytes - DATAGRAM_OVERHEAD_BYTES - len(msgspec.msgpack.encode(Chunk(key, data)))
+            )
+        publish_chunk(channel, route, data, sender, version)
+
+    monkeypatch.setattr(Channel, "publish_chunk", record_chunk)
+    run_simulation(create_small_config(mesh_settings, node_count=16, epoch_count=3))
+    assert min(spare_bytes) >= 0
