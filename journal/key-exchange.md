@@ -52,6 +52,10 @@ lookup needed none, and a public node receives five nodes' worth. In epoch 1 of 
 The last row's two changes were not measured apart. Late replies had made founders poll new peers, and voters use standbys, each with
 another handshake. Polling the directory nodes first would save a third of the remaining ones, but attackers can grind keys to hold those.
 
+**Founders that train in epoch 1 poll a third of the mesh,** and the replies expire within seconds. With 96 mostly public founders, the handshakes
+delayed them so much that epoch 1 took over 60 s instead of 22 to 28 (four seeds). Later poll rounds did not help. Now only up to 48 founders train on
+checkpoint 0, not 99: epoch 1 takes 14 to 16 s with 96, and 17 to 30 s with 48. The larger meshes start to train `pipeline_depth` epochs later.
+
 A lookup inside the initiation would cost the directory node 266 bytes (calculated), against 384 after a handshake and 212 without one.
 It has the same weakness as a lookup under static keys, so I took the cheaper one. [Path costs](path-costs.md) has the other figures.
 

@@ -29,6 +29,9 @@ Lookups without a session save 156 bytes, and omitting the private addresses of 
 the reachability test. A third node sends a dial-back only after one from the helper has arrived without proving anything: at 512 simulated nodes,
 that removed 1,200 of the first epoch's handshakes among public nodes.
 
+The timeout of a lookup no longer follows the measured round trips, which bypass the directory node's queue. In six epochs of 256 simulated
+nodes, 4,750 openings then took 587 repeated lookups instead of 1,468, and their 95th percentile rose from 7.8 to 8.9 s.
+
 ## Keepalives, per minute
 
 | Edge | Before | Now |

@@ -85,7 +85,7 @@ def list_violations_of_late_founders(config, nodes):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("node_count", [19, 37, 76])
+@pytest.mark.parametrize("node_count", [19, 37, 48, 76])
 def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(node_count):
     config = create_small_config(node_count=node_count)
     assert list_violations_of_late_founders(config, tuple(range(node_count // 3))) == []
@@ -118,7 +118,7 @@ def test_half_of_the_public_founders_do_not_confirm_checkpoint_zero():
     assert list_violations_of_late_founders(config, nodes) == []
 
 
-@pytest.mark.parametrize(("node_count", "has_task"), [(99, True), (100, False)])
+@pytest.mark.parametrize(("node_count", "has_task"), [(48, True), (49, False)])
 def test_checkpoint_zero_is_no_base_if_its_confirmation_takes_too_many_polls(node_count, has_task):
     state = Simulation(create_small_config(node_count=node_count)).monitor.latest_state
     assert {assignment.has_task for assignment in state.assignments} == {has_task}

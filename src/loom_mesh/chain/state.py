@@ -39,7 +39,7 @@ RECENT_EPOCH_COUNT = 8  # Operations about an epoch expire this many blocks afte
 STATE_CHUNK_BYTES = 4096
 MAX_ASSIGNMENT_COUNT = 2 * RECENT_EPOCH_COUNT  # In an encoded state. Each can expand to a copy of the registry.
 MAX_UNMATCHED_FOUNDER_COUNT = 8
-MAX_POLLED_FOUNDER_COUNT = 99  # A task on checkpoint 0 needs the confirmations of a third of the founders.
+MAX_POLLED_FOUNDER_COUNT = 48  # A task on checkpoint 0 needs polls of a third of the founders, each with a handshake.
 
 Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
 
