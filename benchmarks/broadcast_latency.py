@@ -71,6 +71,10 @@ class BroadcastRecorder:
         for name, labels in LABELS.items():
             sent = [sum_bytes(item.sent_bytes_by_type, labels) for item in windows]
             print(f"{name} sent: mean {statistics.fmean(sent):.0f}, p99 {get_quantile(sent, 0.99)}, max {max(sent)}")
+        print(
+            "busiest in operations:",
+            max(windows, key=lambda item: sum_bytes(item.sent_bytes_by_type, LABELS["operations"])),
+        )
         totals = [item.window.sent_bytes + item.window.received_bytes for item in windows]
         print(
             f"window: mean {statistics.fmean(totals):.0f}, p99 {get_quantile(totals, 0.99)}, max {max(totals)};",

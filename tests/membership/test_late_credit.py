@@ -103,9 +103,9 @@ def test_migration_gives_exact_credit_to_survivors_and_to_a_member_that_has_stop
     old = start_simulation()
     assert old.run_to_epoch(10)
     (core := old.hosts[0].process.core).cancel_jobs()  # It keeps sending heartbeats.
-    assert old.run_to_epoch(15)
+    assert old.run_to_epoch(15) and old.run_until(lambda: not old.monitor.latest_state.missed_heartbeats)
     task_count, last_epoch = max(core.membership.results), old.monitor.latest_state.epoch
-    assert task_count < last_epoch and not old.monitor.latest_state.missed_heartbeats
+    assert task_count < last_epoch
     simulation = migrate_simulation(monkeypatch, old)
     assert simulation.run_to_epoch(12)
     assert simulation.monitor.latest_state.credits == (task_count, *[last_epoch] * 5)

@@ -31,6 +31,7 @@ from loom_mesh.membership.pool import (
     measure_coverage,
     sort_by_priority,
 )
+from loom_mesh.membership.routine_rate import RoutineRate, is_routine
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
@@ -43,7 +44,7 @@ from loom_mesh.overlay.timers import Timers
 REPEAT_EPOCHS = 2  # An author repeats an operation after this many blocks, and it then spreads again.
 GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
 # Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
-TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.3, 1.2, 1 / 6
+TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.15, 1.1, 1 / 6
 HONEST_ROOT_COUNT = 5  # Of eight, if all attackers are public.
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
@@ -107,9 +108,12 @@ class OperationGossip:
         self._offer_counts: Counter[int] = Counter()
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
-        self._omission_count = 0
+        self._omission_count = self._routine_bytes = 0
+        self.routine_rate = RoutineRate(local.plan.body_bytes)
 
     def handle_finalization(self, local: LocalState) -> None:
+        self.routine_rate.record_epoch(self._routine_bytes, self._quota.count_bytes(), len(local.state.registry))
+        self._routine_bytes = 0
         self._local, first_epoch = local, local.state.epoch - RETAINED_EPOCH_COUNT
         self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
         self._waiting.handle_finalization()
@@ -244,8 +248,10 @@ class OperationGossip:
                 self._waiting.remove_sender(sender_key)
                 return True
             return False
+        byte_count = len(msgspec.msgpack.encode(operation))
         for quota, _ in quotas:
-            quota.add_bytes(operation_class, len(msgspec.msgpack.encode(operation)))
+            quota.add_bytes(operation_class, byte_count)
+        self._routine_bytes += byte_count * is_routine(local.state, operation)
         self._waiting.remove_operation(sender_key, operation)
         holders: set[int | None] = {sender, *(node for node, ids in self._offers.items() if operation_id in ids)}
         item = self._forwarded[operation_id] = _Forwarded(operation, local.state.epoch, is_climbing, holders)

@@ -7,12 +7,13 @@ punch holes follow, because public nodes supply all nodes that cannot.
 import functools
 import math
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Profile
 from loom_mesh.chain.tree_keys import draw_tree_keys
+from loom_mesh.chain.vote_tree import create_vote_tree
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_CORE_SIZE = 8
@@ -28,8 +29,14 @@ def _is_slower(profile: Profile, bytes_per_second: float) -> bool:
 
 
 class Ranking:
-    def __init__(self, profiles: Mapping[int, Profile], planned_bytes_per_second: float, keys: Sequence[int]) -> None:
-        """`keys` is indexed by node id."""
+    def __init__(
+        self,
+        profiles: Mapping[int, Profile],
+        planned_bytes_per_second: float,
+        keys: Sequence[int],
+        aggregators: Container[int] = (),
+    ) -> None:
+        """`keys` is indexed by node id. `aggregators` have a role in the vote tree, so they relay last."""
 
         def classify_node(node_id: int) -> tuple[bool, ...]:
             profile, reachability = profiles[node_id], profiles[node_id].reachability
@@ -37,6 +44,7 @@ class Ranking:
                 not can_connect(reachability, reachability),
                 _is_slower(profile, MIN_RELAY_UPLINK_SHARE * planned_bytes_per_second),
                 is_public(reachability),
+                not is_public(reachability) and node_id in aggregators,
                 # Hostile nodes could fill the core by declaring fast uplinks.
                 not is_public(reachability) and _is_slower(profile, FAST_UPLINK_SHARE * planned_bytes_per_second),
             )
@@ -128,4 +136,7 @@ def rank_nodes(local: LocalState) -> Ranking:
 def _create_ranking(key: _CacheKey) -> Ranking:
     state = key.local.state
     profiles = {node_id: state.accounts[node_id].profile for node_id in state.registry}
-    return Ranking(profiles, key.local.plan.uplink_bytes_per_second, draw_tree_keys(state, "broadcast"))
+    rate = key.local.plan.uplink_bytes_per_second
+    return Ranking(
+        profiles, rate, draw_tree_keys(state, "broadcast"), create_vote_tree(state, state.registry, rate).roles
+    )
