@@ -49,13 +49,9 @@ def test_accounts_close_in_reverse_order_of_urgency_whatever_the_guarantee(budge
         is_open = [budget.get_available_bytes(account) > 0 for account in TrafficAccount]
         assert is_open == sorted(is_open, reverse=True)
     assert is_open[0] and not any(is_open[1:])
-    assert [account.name for account in closed_accounts if account] == [
-        "EXCHANGE",
-        "SYNC",
-        "RETRY",
-        "TRANSPORT",
-        "CONSENSUS",
-    ]
+    assert (
+        " ".join(account.name for account in closed_accounts if account) == "EXCHANGE SYNC POLLING CONSENSUS DECISION"
+    )
 
 
 def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
@@ -81,7 +77,7 @@ def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_send
 
 def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
     counters.sent_bytes = counters.received_bytes = int(0.52 * LIMIT_BYTES)
-    assert budget.find_closed_account() is TrafficAccount.CONSENSUS
+    assert budget.find_closed_account() is TrafficAccount.DECISION
     assert not budget.try_spend(TrafficAccount.CONSENSUS, 100)
     counters.received_bytes += LIMIT_BYTES // 50
     assert budget.find_closed_account() is TrafficAccount.TRANSPORT
@@ -93,7 +89,7 @@ def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters,
     budget.set_view_reserve(20_000)
     counters.sent_bytes = sent_bytes
     budget.renew_window()
-    assert budget.get_available_bytes(TrafficAccount.CONSENSUS) == LIMIT_BYTES // 2 - MIN_CREDIT_BYTES
+    assert budget.get_available_bytes(TrafficAccount.DECISION) == 0.48 * LIMIT_BYTES
     assert 0 < budget.get_available_bytes(TrafficAccount.EXCHANGE) <= LIMIT_BYTES // 2 - 20_000
 
 
@@ -148,3 +144,19 @@ def test_exchange_that_fills_the_window_blocks_neither_serving_nor_a_resync(budg
     budget.sync_guarantee_bytes = 9000
     assert budget.get_available_bytes(TrafficAccount.SYNC) == 9000
     assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES - MIN_CREDIT_BYTES
+
+
+@pytest.mark.parametrize(("inbound_bytes", "upload_bytes"), [(20_000, 64_000), (60_000, 24_000), (90_000, 10_000)])
+def test_uploads_leave_room_for_the_usual_downloads_until_a_view_fails(budget, counters, inbound_bytes, upload_bytes):
+    budget.set_view_reserve(20_000)
+    for _ in range(5):
+        counters.received_bytes += inbound_bytes
+        budget.start_window()
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == upload_bytes
+    budget.has_failed_view = True
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == LIMIT_BYTES - 20_000
+
+
+def test_operations_keep_their_guarantee_in_a_window_without_spare_bytes(budget, counters):
+    run_windows(budget, counters, [LIMIT_BYTES] * 5)
+    assert budget.get_available_bytes(TrafficAccount.MEMBERSHIP) == LIMIT_BYTES // 10

@@ -57,7 +57,7 @@ def test_credit_costs_no_byte_in_a_window_with_room(network):
 def test_revocation_stops_only_the_closed_accounts(network):
     sender, receiver = network.add_host(), network.add_host()
     receiver.endpoint.budget.set_view_reserve(40_000)
-    receiver.endpoint.sent_bytes = int(0.75 * receiver.limits.window_limit_bytes)
+    receiver.endpoint.sent_bytes = int(0.65 * receiver.limits.window_limit_bytes)
     assert send_requests(sender, receiver, TrafficAccount.EXCHANGE, 10) == 2
     assert send_requests(sender, receiver, TrafficAccount.POLLING, 10) == 10
 
@@ -156,3 +156,34 @@ def test_revocation_expires_if_the_grant_is_lost(network, revoked_pair, epoch, l
     sender.endpoint.budget.lag_epoch_count = lag_epoch_count
     network.advance_time(seconds)
     assert not sender.endpoint.is_throttled(receiver.key, TrafficAccount.SYNC)
+
+
+@pytest.mark.parametrize(("message_count", "is_counted"), [(12, True), (20, False)])
+def test_bytes_beyond_the_quota_of_a_member_count_until_they_are_a_flood(network, message_count, is_counted):
+    sender, receiver = network.add_host(), network.add_host()
+    available_bytes = receiver.endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    for _ in range(message_count):
+        sender.endpoint.send_message(receiver.peer, bytes(500), Priority.BULK)
+    network.advance_time(10)
+    assert len(receiver.payloads) == 7
+    counted_bytes = available_bytes - receiver.endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    assert counted_bytes == is_counted * count_bytes(receiver)
+
+
+def test_neighbor_has_twice_the_quota(network):
+    sender, receiver = network.add_host(), network.add_host()
+    receiver.endpoint.set_neighbors([sender.key])
+    for _ in range(20):
+        sender.endpoint.send_message(receiver.peer, bytes(500), Priority.BULK)
+    network.advance_time(10)
+    assert len(receiver.payloads) == 14
+
+
+def test_full_window_drops_its_queued_uploads_for_votes(network):
+    sender, receiver = network.add_host(), network.add_host()
+    receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes // 2
+    for _ in range(80):
+        receiver.endpoint.send_message(sender.peer, bytes(500), Priority.BULK)
+    assert not receiver.endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    assert send_requests(sender, receiver, TrafficAccount.CONSENSUS, 3) == 3
+    assert receiver.endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS) > 30_000

@@ -19,12 +19,12 @@ class Node:
         self.progress = ProgressMonitor(clock, Timing(epoch_seconds, 0, period_seconds / 80, 2000), 5)
         self.window = TrafficWindow(clock, self.budget, self.progress, period_seconds, epoch=5)
 
-    def advance_time(self, seconds, is_stalled=True, certified_epoch=5):
+    def advance_time(self, seconds, is_stalled=True, has_quorum=False, certified_epoch=5):
         end_time = self.now + seconds
         while self.now < end_time:
-            self.window.handle_tick(is_stalled, certified_epoch)
+            self.window.handle_tick(is_stalled, has_quorum, certified_epoch)
             self.now += self.tick_seconds
-        self.window.handle_tick(is_stalled, certified_epoch)
+        self.window.handle_tick(is_stalled, has_quorum, certified_epoch)
 
 
 def test_paths_stay_funded_beyond_the_ceiling_of_their_account():
@@ -70,3 +70,12 @@ def test_missed_epochs_renew_the_allowance_no_faster_than_the_mesh_can_finalize_
     assert node.budget.get_limit_bytes() == 2 * LIMIT_BYTES
     node.window.start_window(100)
     assert node.budget.get_limit_bytes() == LIMIT_BYTES
+
+
+@pytest.mark.parametrize(("sent_bytes", "is_renewed"), [(61_000, False), (LIMIT_BYTES, True)])
+def test_window_renews_during_the_views_of_a_quorum_only_if_it_refuses_their_votes(sent_bytes, is_renewed):
+    node = Node()
+    node.budget.set_view_reserve(28_000)
+    node.counters.sent_bytes = sent_bytes
+    node.advance_time(2 * node.progress.pause_seconds, has_quorum=True)
+    assert node.budget.is_extended() == is_renewed

@@ -15,16 +15,17 @@ from typing import Protocol
 class TrafficAccount(IntEnum):
     """In order of urgency."""
 
-    FINALITY = auto()  # Commit certificates, which start the next window. It needs no credit.
-    CONSENSUS = auto()  # Proposals, votes, other certificates and heartbeats.
+    FINALITY = auto()  # Obtains the commit certificate, which starts the next window. It needs no credit.
+    DECISION = auto()  # What ends an epoch: commit votes, the first timeouts, the default block, and all certificates.
+    CONSENSUS = auto()  # The proposals and prepare votes of leaders' views, attestations and heartbeats.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations on their way to a leader.
     RETRY = auto()  # Repeated votes, and the timeouts of later rounds.
-    SYNC = auto()  # Serving nodes that are behind, and repair of old history. It gets its guarantee, or spare bytes.
     RESYNC = auto()  # This node's downloads while it is behind.
     DOWNLOAD = auto()  # The sketches and deltas that this node requests, or that peers push to it.
-    EXCHANGE = auto()  # Its uploads of those.
+    SYNC = auto()  # Serving nodes that are behind, and repair of old history.
+    EXCHANGE = auto()  # Uploads of sketches and deltas.
 
 
 class TrafficCounters(Protocol):
@@ -36,30 +37,51 @@ class TrafficCounters(Protocol):
 
 # The share of the reserve for failed views that each account leaves.
 _RESERVE_SHARES = {
-    TrafficAccount.TRANSPORT: 0.3,
-    TrafficAccount.POLLING: 0.3,
-    TrafficAccount.MEMBERSHIP: 0.3,
-    TrafficAccount.RETRY: 0.5,
-    TrafficAccount.SYNC: 0.7,
-    TrafficAccount.RESYNC: 0.7,
-    TrafficAccount.DOWNLOAD: 0.7,
+    TrafficAccount.CONSENSUS: 0.45,
+    TrafficAccount.TRANSPORT: 0.45,
+    TrafficAccount.POLLING: 0.55,
+    TrafficAccount.MEMBERSHIP: 0.55,
+    TrafficAccount.RETRY: 0.55,
+    TrafficAccount.RESYNC: 0.55,
+    TrafficAccount.DOWNLOAD: 0.55,
+    TrafficAccount.SYNC: 0.8,
     TrafficAccount.EXCHANGE: 1.0,
 }
 # All further shares are of the limit.
-MAX_RESERVE_SHARE = 0.27
+MAX_RESERVE_SHARE = 0.38
 SLACK_SHARE = 0.05  # From the limit to the cap. It absorbs first contacts and keepalives.
-FINALITY_SHARE = 0.045  # The part of the slack that FINALITY may use.
-UPKEEP_LEVEL_SHARE = 0.025  # The part that grants and upkeep may use.
+_LEVEL_SHARES = {TrafficAccount.FINALITY: 1.04, TrafficAccount.DECISION: 0.98}
+UPKEEP_LEVEL_SHARE = 1.025  # For grants too.
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
-MAX_CREDIT_SHARE = 0.1  # Many keys could otherwise close all accounts with one message each.
+MAX_CREDIT_SHARE = 0.12  # Many keys could otherwise close all accounts with one message each.
+MIN_CREDIT_BYTES = 4000
 RENEWAL_SHARE = 0.5  # Per period of a stall, or missed epoch. P5 allows the whole cap for each.
 # Peers can make a node spend from these accounts, so each has a ceiling.
-_CEILING_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.15}
+_CEILING_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.3}
+# Beyond these guarantees, an account gets only what the rest of a usual epoch does not need.
+_GUARANTEE_SHARES = {TrafficAccount.MEMBERSHIP: 0.1, TrafficAccount.EXCHANGE: 0.1}
 _UPKEEP_SHARES = {TrafficAccount.TRANSPORT: 0.03, TrafficAccount.POLLING: 0.015}  # Per period.
 MAX_INBOUND_SHARE = 0.7  # In a window that has exceeded the cap, further unrequested bytes close no account.
 FIRST_USUAL_SHARE = 0.4  # Assumed for an epoch until windows have been measured.
 USUAL_SAMPLE_COUNT = 5
-MIN_CREDIT_BYTES = 4000
+
+
+class _UsualTraffic:
+    """Predicts the rest of a window from the recent healthy ones, without what `accounts` spend."""
+
+    def __init__(self, first_bytes: int, *accounts: TrafficAccount) -> None:
+        self._accounts, self._usual_bytes = accounts, first_bytes
+        self._samples = deque([first_bytes], maxlen=USUAL_SAMPLE_COUNT)
+
+    def record_window(self, used_bytes: int, spent_bytes: Counter[TrafficAccount]) -> None:
+        self._samples.append(self._count_other_bytes(used_bytes, spent_bytes))
+        self._usual_bytes = statistics.median_high(self._samples)
+
+    def estimate_remaining_bytes(self, used_bytes: int, spent_bytes: Counter[TrafficAccount]) -> int:
+        return max(0, self._usual_bytes - self._count_other_bytes(used_bytes, spent_bytes))
+
+    def _count_other_bytes(self, used_bytes: int, spent_bytes: Counter[TrafficAccount]) -> int:
+        return max(0, used_bytes - sum(spent_bytes[account] for account in self._accounts))
 
 
 class TrafficBudget:
@@ -69,7 +91,9 @@ class TrafficBudget:
         self._reserved_bytes = self._view_reserve_bytes = 0
         self._window_limit_bytes = limit_bytes  # With its renewals.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
-        self._usual_samples = deque([int(FIRST_USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
+        first_bytes = int(FIRST_USUAL_SHARE * limit_bytes)
+        self._besides_uploads = _UsualTraffic(first_bytes, TrafficAccount.EXCHANGE)
+        self._besides_spare = _UsualTraffic(first_bytes, TrafficAccount.MEMBERSHIP, TrafficAccount.SYNC)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         self.window_index = self.epoch = 0
         self.on_allowance: Callable[[], None] = lambda: None  # Called after each start and renewal of a window.
@@ -77,8 +101,9 @@ class TrafficBudget:
 
     def start_window(self, epoch: int = 0) -> None:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
-        if not (self.is_extended() or self.lag_epoch_count):
-            self._usual_samples.append(self._count_usual_bytes())
+        if not (self.has_failed_view or self.is_extended() or self.lag_epoch_count):
+            for traffic in (self._besides_uploads, self._besides_spare):
+                traffic.record_window(self._count_committed_bytes(), self._spent_bytes)
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._reset_window()
         self.on_allowance()
@@ -115,11 +140,11 @@ class TrafficBudget:
     def find_closed_account(self) -> TrafficAccount | None:
         """Return the first account for which peers get no credit. They get none for any later one either."""
         free_bytes = self._count_free_bytes() - int(REVOCATION_SHARE * self._limit_bytes)
-        if free_bytes <= self._count_credit_bytes():
-            return TrafficAccount.TRANSPORT if self._is_over_cap() else TrafficAccount.CONSENSUS
-        if free_bytes > self._view_reserve_bytes:
+        if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE):
             return None
-        return next(account for account in _RESERVE_SHARES if free_bytes <= self._get_reserve_bytes(account))
+        first_account = TrafficAccount.TRANSPORT if self._is_over_cap() else TrafficAccount.DECISION
+        accounts = (account for account in TrafficAccount if account >= first_account)
+        return next(account for account in accounts if free_bytes <= self._get_reserve_bytes(account))
 
     def get_available_bytes(self, account: TrafficAccount) -> int:
         byte_count = self._count_regular_bytes(account)
@@ -129,7 +154,7 @@ class TrafficBudget:
 
     def count_spare_bytes(self) -> int:
         """Return what remains below the level of EXCHANGE once this window has had the traffic of a usual one."""
-        expected_bytes = max(0, statistics.median_high(self._usual_samples) - self._count_usual_bytes())
+        expected_bytes = self._besides_spare.estimate_remaining_bytes(self._count_committed_bytes(), self._spent_bytes)
         return self._count_free_bytes() - self._get_reserve_bytes(TrafficAccount.EXCHANGE) - expected_bytes
 
     def get_spent_share(self, account: TrafficAccount) -> float:
@@ -149,9 +174,11 @@ class TrafficBudget:
         return True
 
     def try_spend_grant(self, byte_count: int) -> bool:
-        """TRANSPORT pays, beyond its level. Beyond the cap its ceiling applies, which bounds the replies to a flood."""
+        """TRANSPORT pays, beyond its level. Beyond the cap, grants stop at half of its ceiling."""
         if self._is_over_cap():
-            return self.try_spend(TrafficAccount.TRANSPORT, byte_count)
+            return self.get_spent_share(TrafficAccount.TRANSPORT) < 0.5 and self.try_spend(
+                TrafficAccount.TRANSPORT, byte_count
+            )
         is_spent = byte_count <= self._count_upkeep_room_bytes()
         self._spent_bytes[TrafficAccount.TRANSPORT] += is_spent * byte_count
         return is_spent
@@ -177,6 +204,7 @@ class TrafficBudget:
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._window_limit_bytes, self._requested_bytes, self._excluded_bytes = self._limit_bytes, 0, 0
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
+        self.has_failed_view = False  # Uploads may then be repairs, and the window is no sample of a usual one.
         self.credit_bytes = 0  # What the known senders can still send before a revocation reaches them.
         self._upkeep_bytes = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
@@ -188,25 +216,37 @@ class TrafficBudget:
         if account <= TrafficAccount.CONSENSUS and self._is_over_cap():
             return self._window_limit_bytes - self._spent_bytes[account]
         free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
+        if account is TrafficAccount.RESYNC:
+            return free_bytes + max(0, self._get_lag_bytes() - self._spent_bytes[account])
+        unspent_bytes = int(_GUARANTEE_SHARES.get(account, 0) * self._limit_bytes) - self._spent_bytes[account]
         match account:
             case TrafficAccount.SYNC:
-                unspent_bytes = self.sync_guarantee_bytes - self._spent_bytes[account]
-                return min(free_bytes, max(unspent_bytes, self.count_spare_bytes()))
-            case TrafficAccount.RESYNC:
-                return free_bytes + max(0, self._get_lag_bytes() - self._spent_bytes[account])
+                free_bytes = min(free_bytes, max(unspent_bytes + self.sync_guarantee_bytes, self.count_spare_bytes()))
+            case TrafficAccount.MEMBERSHIP:
+                free_bytes = min(free_bytes, max(unspent_bytes, self.count_spare_bytes()))
+            case TrafficAccount.EXCHANGE if not self.has_failed_view:
+                free_bytes = min(free_bytes, max(unspent_bytes, self._count_upload_bytes()))
         ceiling_bytes = int(_CEILING_SHARES.get(account, 1) * self._window_limit_bytes)
         return min(free_bytes, ceiling_bytes - self._spent_bytes[account])
+
+    def _count_upload_bytes(self) -> int:
+        """Return the uploads with which a usual epoch ends at the level of SYNC."""
+        reserve_bytes = self._get_reserve_bytes(TrafficAccount.SYNC)
+        expected_bytes = self._besides_uploads.estimate_remaining_bytes(
+            self._count_committed_bytes(), self._spent_bytes
+        )
+        return self._count_free_bytes() - reserve_bytes - expected_bytes
 
     def _count_upkeep_room_bytes(self) -> int:
         if self._is_over_cap():
             return self._limit_bytes
-        return self._count_free_bytes() + int(UPKEEP_LEVEL_SHARE * self._limit_bytes)
+        return self._count_free_bytes() + round((UPKEEP_LEVEL_SHARE - 1) * self._limit_bytes)
 
     def _get_reserve_bytes(self, account: TrafficAccount) -> int:
         """Return the free bytes at the level of `account`."""
-        if account is TrafficAccount.FINALITY:
-            return -int(FINALITY_SHARE * self._limit_bytes)
-        return max(self._count_credit_bytes(), int(_RESERVE_SHARES.get(account, 0) * self._view_reserve_bytes))
+        if account in _LEVEL_SHARES:
+            return round((1 - _LEVEL_SHARES[account]) * self._limit_bytes)
+        return max(self._count_credit_bytes(), int(_RESERVE_SHARES[account] * self._view_reserve_bytes))
 
     def _count_credit_bytes(self) -> int:
         """Once that credit is revoked, some of it pays for the paths on which the next commit certificate arrives."""
@@ -224,9 +264,8 @@ class TrafficBudget:
         resync_bytes = self.lag_epoch_count and min(self._get_lag_bytes(), self._spent_bytes[TrafficAccount.RESYNC])
         return self._counters.received_bytes - self._start_received_bytes - self._excluded_bytes - resync_bytes
 
-    def _count_usual_bytes(self) -> int:
-        """Return this window's bytes besides those of SYNC."""
-        return max(0, self._count_sent_bytes() + self._count_inbound_bytes() - self._spent_bytes[TrafficAccount.SYNC])
+    def _count_committed_bytes(self) -> int:
+        return self._count_sent_bytes() + self._counters.count_unsent_bytes() + self._count_inbound_bytes()
 
     def _is_over_cap(self) -> bool:
         """Refusing votes can then no longer keep P5, and would let the peers that have caused it stall the mesh."""

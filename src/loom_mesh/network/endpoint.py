@@ -124,13 +124,18 @@ class Endpoint:
         return session is not None and not self._flow_control.has_credit(session, account)
 
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
+        has_backlog = self.get_queued_bytes(Priority.BACKGROUND) > self.get_queued_bytes(Priority.CONTROL)
+        if has_backlog and not self.budget.get_available_bytes(TrafficAccount.CONSENSUS):
+            self._pacer.drop_messages(Priority.GOSSIP)  # They were charged before the window filled.
         if session := self._sessions.get_session(transport_key):
             self._flow_control.record_message(session, account)
 
     def set_neighbors(
         self, current_keys: Iterable[bytes], upcoming_seconds: Mapping[bytes, float] | None = None
     ) -> None:
-        self._connectivity.neighbors.set_peers(current_keys, upcoming_seconds or {})
+        keys = list(current_keys)
+        self._meter.neighbor_keys = set(keys)
+        self._connectivity.neighbors.set_peers(keys, upcoming_seconds or {})
 
     def set_stalled(self, is_stalled: bool) -> None:
         self._paths.is_stalled = is_stalled
@@ -330,9 +335,9 @@ class Endpoint:
         else:
             self.budget.exclude_dropped(byte_count)
 
-    def _refuse_message(self, byte_count: int) -> None:
+    def _refuse_message(self, session: Session, is_registered: bool, byte_count: int) -> None:
         self._counters["over_quota_messages"] += 1
-        self.budget.exclude_dropped(byte_count)
+        self._meter.record_refusal(session, is_registered, byte_count)
 
     def _send_report(self, session: Session, address: Address, sequence: int, fragment: wire.Fragment) -> None:
         if session.try_record_report(sequence, fragment.fragment_index):
@@ -345,7 +350,7 @@ class Endpoint:
     ) -> bytes | None:
         admission = self._meter.admit_message(session, is_registered, byte_count)
         if admission is Admission.REFUSED:
-            self._refuse_message(byte_count)
+            self._refuse_message(session, is_registered, byte_count)
             if not is_registered:
                 self._on_over_quota_message(Peer(session.transport_key), payload)
             return None
@@ -358,7 +363,7 @@ class Endpoint:
             raise wire.MalformedDatagramError(f"message exceeds max_message_bytes={self._limits.max_message_bytes}")
         admission = self._meter.admit_message(session, is_registered, fragment.fragment_count * byte_count)
         if admission is Admission.REFUSED:
-            self._refuse_message(byte_count)
+            self._refuse_message(session, is_registered, byte_count)
             return None
         message = self._reassembler.open_message(session, sequence, fragment, admission)
         return self._add_fragment(message, fragment, byte_count)
@@ -375,7 +380,7 @@ class Endpoint:
         """Handle the transport's own datagrams. Beyond the peer's quota they still take effect but get no reply."""
         is_within_quota = self._meter.try_spend_quota(session, is_registered, byte_count)
         if not is_within_quota:
-            self.budget.exclude_dropped(byte_count)
+            self._meter.record_refusal(session, is_registered, byte_count)
         if kind == Kind.NACK:
             message = self._repair_buffer.get_message(session, wire.decode_sequence(body))
             if message is None:

@@ -27,9 +27,16 @@ class _Sender:
 
     last_account: TrafficAccount  # The least urgent one that it has used.
     closed_account: TrafficAccount | None = None  # As this node last told it.
+    is_voter: bool = False  # It has sent messages of consensus, so more will follow.
+    received_bytes: int = 0
+    credit_bytes: int = 0  # Charged to the budget.
     excess_bytes: int = 0  # Received in closed accounts.
     max_excess_bytes: int = MIN_EXCESS_BYTES  # From then on, it gets a datagram that only revokes its credit.
     notice_time: float = math.inf  # Of the latest such datagram.
+
+
+def _stops_votes(closed_account: TrafficAccount | None) -> bool:
+    return closed_account is not None and closed_account <= TrafficAccount.CONSENSUS
 
 
 class FlowControl:
@@ -54,13 +61,15 @@ class FlowControl:
             return
         if (sender := self._senders.get(session)) is None:
             sender = self._senders[session] = _Sender(account)
-            self._budget.credit_bytes += PEER_CREDIT_BYTES
+        sender.is_voter |= account <= TrafficAccount.CONSENSUS or account is TrafficAccount.RETRY
+        sender.received_bytes += self._request_bytes
+        self._charge_credit(sender)
         sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
         if closed_account and account >= closed_account and session is self._requester:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
             sender.excess_bytes += self._request_bytes
-            is_urgent = closed_account is TrafficAccount.CONSENSUS and closed_account != sender.closed_account
+            is_urgent = _stops_votes(closed_account) and not _stops_votes(sender.closed_account)
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
 
     def record_reply(self, session: Session) -> None:
@@ -79,11 +88,20 @@ class FlowControl:
         """Return the first revoked account, for a short datagram that leaves now."""
         if (sender := self._senders.get(session)) is None:
             return None
-        closed_account = self._find_revoked_account(sender)
-        change = (sender.closed_account is TrafficAccount.CONSENSUS) - (closed_account is TrafficAccount.CONSENSUS)
-        self._budget.credit_bytes += change * PEER_CREDIT_BYTES
-        sender.closed_account = closed_account
-        return closed_account
+        sender.closed_account = self._find_revoked_account(sender)
+        self._charge_credit(sender)
+        return sender.closed_account
+
+    def _charge_credit(self, sender: _Sender) -> None:
+        """A peer that has only sent a query or a poll is left to the slack."""
+        if sender.is_voter:
+            credit_bytes = PEER_CREDIT_BYTES * (not _stops_votes(sender.closed_account))
+        else:
+            credit_bytes = PEER_CREDIT_BYTES * (
+                sender.received_bytes >= PEER_CREDIT_BYTES and not sender.closed_account
+            )
+        self._budget.credit_bytes += credit_bytes - sender.credit_bytes
+        sender.credit_bytes = credit_bytes
 
     def _find_revoked_account(self, sender: _Sender) -> TrafficAccount | None:
         """A peer learns only of accounts that it uses, because each revocation costs a grant later."""
@@ -109,7 +127,7 @@ class FlowControl:
         previous, now, epoch = session.revocation, self._clock.time(), self._get_mesh_epoch()
         start_time = previous.start_time if previous and epoch < previous.end_epoch else now
         end_time = now + max(_EXPIRY_PERIODS * self._period_seconds, now - start_time)
-        account = max(closed_account, TrafficAccount.CONSENSUS)
+        account = max(closed_account, TrafficAccount.DECISION)
         session.revocation = Revocation(account, start_time, end_time, epoch + _EXPIRY_EPOCHS)
 
     def has_credit(self, session: Session, account: TrafficAccount) -> bool:

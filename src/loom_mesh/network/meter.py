@@ -10,6 +10,8 @@ from loom_mesh.network.path_messages import DialRequest, Lookup, PathMessage
 from loom_mesh.network.sessions import Session
 
 _MAX_GRANTS_PER_PEER = 1024
+_NEIGHBOR_FACTOR = 2  # A parent pushes all operations, proposals and certificates.
+_FLOOD_FACTOR = 2  # No honest peer sends this multiple of its quota.
 _MAX_PATH_REQUESTS = 16  # Of one peer in one window, once half of the TRANSPORT account is spent.
 # This last share of that account pays for no dial-back, and only for lookups among a peer's first requests.
 _RESERVED_SHARE, _MAX_RESERVED_REQUESTS = 0.25, 6
@@ -29,6 +31,7 @@ class Meter:
         self._clock, self._limits, self._budget = clock, limits, budget
         self._window_index = self._budget_window_index = -1
         self._end_time, self._unregistered_bytes = -math.inf, 0
+        self.neighbor_keys: set[bytes] = set()
 
     def add_grant(self, session: Session, byte_count: int) -> None:
         self._expire_grants(session)
@@ -52,20 +55,28 @@ class Meter:
         return Admission.REQUESTED if 2 * granted_bytes >= byte_count else Admission.UNREQUESTED
 
     def try_spend_quota(self, session: Session, is_registered: bool, byte_count: int) -> bool:
-        """The caller excludes refused datagrams from the budget, since `byte_count` may be only a claim."""
+        """The caller passes each refused datagram to `record_refusal`, since `byte_count` may be only a claim."""
         self._renew_peer_quota(session)
-        is_flooding = session.flood_window_index >= self._window_index - 1
-        if session.quota_used_bytes + byte_count > self._limits.peer_quota_bytes:
-            if not is_flooding:
-                self._budget.exclude_dropped(session.quota_used_bytes)
-            session.flood_window_index = self._window_index
+        if session.quota_used_bytes + byte_count > self._get_quota_bytes(session):
             return False
         if not is_registered and not self.try_spend_unregistered_quota(byte_count):
             return False
-        if is_flooding:
+        if self._is_flooding(session):
             self._budget.exclude_dropped(byte_count)
         session.quota_used_bytes += byte_count
         return True
+
+    def record_refusal(self, session: Session, is_registered: bool, byte_count: int) -> None:
+        """An honest member can exceed its quota a little, and P5 then still covers its bytes."""
+        was_flooding = self._is_flooding(session)
+        session.refused_bytes += byte_count
+        offered_bytes = session.quota_used_bytes + session.refused_bytes
+        if offered_bytes > _FLOOD_FACTOR * self._get_quota_bytes(session):
+            session.flood_window_index = self._window_index
+        if was_flooding or not is_registered:
+            self._budget.exclude_dropped(byte_count)
+        elif self._is_flooding(session):
+            self._budget.exclude_dropped(offered_bytes)
 
     def count_keepalive(self, session: Session, byte_count: int) -> None:
         """Keepalives have no authentication, so they must not spend the peer's quota."""
@@ -90,11 +101,18 @@ class Meter:
         self._unregistered_bytes += is_spent * byte_count
         return is_spent
 
+    def _get_quota_bytes(self, session: Session) -> int:
+        return self._limits.peer_quota_bytes * (_NEIGHBOR_FACTOR if session.transport_key in self.neighbor_keys else 1)
+
+    def _is_flooding(self, session: Session) -> bool:
+        return session.flood_window_index >= self._window_index - 1
+
     def _renew_peer_quota(self, session: Session) -> None:
         self._renew_quotas()
         if session.window_index != self._window_index:
             session.window_index = self._window_index
-            session.quota_used_bytes = session.keepalive_count = session.path_request_count = 0
+            session.quota_used_bytes = session.refused_bytes = 0
+            session.keepalive_count = session.path_request_count = 0
 
     def _renew_quotas(self) -> None:
         now = self._clock.time()

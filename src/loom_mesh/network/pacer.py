@@ -110,11 +110,15 @@ class Pacer:
                     queue.append(message)
         self.send_due_datagrams()
 
-    def close(self) -> None:
-        self._is_closed = True
-        for queue in self._queues:
+    def drop_messages(self, highest_priority: Priority) -> None:
+        """Drop what waits at `highest_priority` or behind it."""
+        for queue in self._queues[highest_priority:]:
             while queue:
                 self._clear_message(queue.pop())
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.drop_messages(Priority.LIVENESS)
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None

@@ -128,6 +128,7 @@ class Session:
 
     window_index: int = -1
     quota_used_bytes: int = 0  # In window `window_index`.
+    refused_bytes: int = 0  # Likewise.
     keepalive_count: int = 0  # Likewise.
     path_request_count: int = 0  # Likewise.
     flood_window_index: int = -2  # The latest one in which it exceeded its quota.

@@ -6,8 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.node.consensus_accounts import find_charged_account
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.node.message_router import MessageRouter
 from loom_mesh.node.services import Services
@@ -72,8 +72,7 @@ class EffectRunner:
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
         credit_account = self._router.get_account(effect.message)
-        is_refined = credit_account in (TrafficAccount.FINALITY, TrafficAccount.RETRY)
-        account = credit_account if is_refined else effect.account
+        account = find_charged_account(effect.message) or effect.account
         for receiver in effect.receivers:
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
             is_skipped = receiver == local.node_id or transport.is_throttled(peer.transport_key, credit_account)

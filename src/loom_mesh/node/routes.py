@@ -1,7 +1,6 @@
 """The routing table: for each message, the account of its credit, and its receivers with their sender classes."""
 
-from loom_mesh.chain.records import Certificate, Kind
-from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
+from loom_mesh.chain.records import Certificate
 from loom_mesh.exchange.channel import is_output_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, Chunk, ChunkAction, ChunkRequest
@@ -47,6 +46,7 @@ from loom_mesh.network.messages import (
     UnloggedPollReply,
     ViewStatus,
 )
+from loom_mesh.node.consensus_accounts import get_certificate_account, get_vote_account
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.message_router import MessageRouter, create_receiver
 from loom_mesh.node.sender_classes import SenderClasses
@@ -73,14 +73,13 @@ def _add_consensus_routes(
         services.forks.handle_comparison(peer, ChainComparison(certificate), epoch_seconds)
 
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
-    router.add_route(Contribution, _get_vote_account, consensus)
-    router.add_route(Acknowledgement, TrafficAccount.RETRY, consensus)
+    router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
     router.add_route(Proposal | BlockTemplate | BroadcastSubscription | BodyRequest, None, consensus)
-    router.add_route(Announcement | BroadcastRequest, _get_certificate_account, consensus)
+    router.add_route(Announcement | BroadcastRequest, get_certificate_account, consensus)
     router.add_route(ViewStatus, POLLING, consensus)
     router.add_route(
         Certificate,
-        _get_certificate_account,
+        get_certificate_account,
         create_receiver(senders.match_account, compare_certificate),
         consensus,
         create_receiver(senders.match_ticket_holder, signing.handle_newcomer_certificate),
@@ -89,15 +88,6 @@ def _add_consensus_routes(
         SignatureQuery, None, create_receiver(senders.match_account, services.consensus.answer_signature_query)
     )
     router.add_route(SignatureReport, None, create_receiver(senders.match_any, signing.handle_report))
-
-
-def _get_vote_account(vote: Contribution) -> TrafficAccount:
-    is_late_timeout = vote.topic.kind == Kind.TIMEOUT and vote.topic.index >= VIEWS_PER_ROUND
-    return TrafficAccount.RETRY if vote.needs_acknowledgement or is_late_timeout else TrafficAccount.CONSENSUS
-
-
-def _get_certificate_account(message: Certificate | Announcement | BroadcastRequest) -> TrafficAccount:
-    return TrafficAccount.FINALITY if message.topic.kind == Kind.COMMIT else TrafficAccount.CONSENSUS
 
 
 def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services: Services) -> None:

@@ -22,10 +22,14 @@ class TrafficWindow:
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
             self._budget.start_window(epoch)
 
-    def handle_tick(self, is_stalled: bool, certified_epoch: int) -> None:
-        """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote."""
+    def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int) -> None:
+        """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote.
+
+        `has_quorum`: the views of a new round are still running, so only a node that refuses their votes renews.
+        """
         budget, now, epoch_seconds = self._budget, self._clock.time(), self._progress.timing.epoch_seconds
-        is_full = (budget.find_closed_account() or TrafficAccount.SYNC) < TrafficAccount.SYNC
+        closed_account = budget.find_closed_account() or TrafficAccount.EXCHANGE
+        is_full = closed_account <= TrafficAccount.RETRY
         if now >= max(self._upkeep_time, -math.inf if is_full else self._start_time) + self._period_seconds:
             self._upkeep_time = now
             budget.refill_upkeep()
@@ -33,7 +37,9 @@ class TrafficWindow:
         while self._missed_epoch_count < missed_epoch_count:
             self._missed_epoch_count += 1
             budget.renew_window()
-        if is_stalled and (is_full or self._progress.get_state() is Progress.PAUSED):
+        if has_quorum and closed_account > TrafficAccount.CONSENSUS:
+            self._wait_time = math.inf
+        elif is_stalled and (is_full or self._progress.get_state() is Progress.PAUSED):
             self._wait_time = min(self._wait_time, now)  # The default block may still end the epoch within the cap.
         if now >= self._wait_time + (self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)):
             self._wait_time = now if self._progress.get_state() is Progress.PAUSED else math.inf
