@@ -129,6 +129,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A forged state crashed nodes that caught up](forged-state-crash.md)
 - [A hostile server used up the slow epochs that an honest one needed](hostile-slowdown.md)
 - [A large chain state never arrived](large-state-never-repaired.md)
+- [A download waited for minutes after its replies arrived again](request-timeout-after-outage.md)
 - [A restart recomputed the whole chain](restart-recomputes-chain.md)
 - [Newcomers that never caught up](starved-downloads.md)
 - [A node that could not apply one block never got past it](stuck-tip.md)

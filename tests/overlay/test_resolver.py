@@ -253,3 +253,15 @@ def test_catch_up_from_a_sole_fast_source_gets_four_chunks_per_round_trip():
         client.resolver.fetch_chunk(key, CHUNK_BYTES, [server.key], lambda _, data: not chunks.append(data))
     scheduler.advance_time(14 * 2 * LATENCY_SECONDS)
     assert len(chunks) == 40
+
+
+@pytest.mark.parametrize("outage_seconds", [300, 500, 700])
+def test_download_resumes_soon_after_a_long_loss_of_replies(scheduler, create_node, outage_seconds):
+    def drop_chunk(message):
+        return None if isinstance(message, Chunk) and scheduler.now < outage_seconds else message
+
+    sources = [create_node(chunk_count=1, rewrite=drop_chunk) for _ in range(3)]
+    node = create_node()
+    for seconds in range(10, 1000, 10):  # Catch-up resets the backoff of queries in each epoch.
+        node.clock.call_later(seconds, functools.partial(node.resolver.reset_backoff, 0))
+    assert outage_seconds < measure_download_seconds(scheduler, node, 1, sources) < outage_seconds + 60
