@@ -4,10 +4,14 @@
 
 **Symptom.** After twelve epochs without chunks, the node needed another 114 s for its next delta.
 
-**Cause.** Each timeout of a request doubled the next one, up to 64 times the first. The last lost request was then still awaited.
+**Causes.** Each timeout of a request doubled the next one, up to 64 times the first, and the last lost request was still awaited. A
+server that had reached its limit for a voter ignored the requests that its own offer had invited. And the assembler kept waiting for a
+manifest that the ledger had meanwhile stored.
 
-**Fix.** After two timeouts, only a request whose fragments kept arriving lengthens the timeout. That is the case of a slow link.
+**Fix.** After two timeouts, only a request whose fragments kept arriving lengthens the timeout. A server refuses two such requests per
+window. A stored entry continues the assembly.
 
-**Result.** Three simulated outages of 300 to 700 s delayed a download by a further 142 to 384 s. Now each delays it by under 60 s.
+**Result.** Simulated. With the first change alone, outages of 300 to 700 s delay a download by under 60 s instead of 142 to 384 s. With all
+three, one of ten nodes that lacks twelve deltas reaches the tip after 40 s on average and 50 s at worst, instead of 52 and 138 s (12 seeds).
 
 **Test.** `test_download_resumes_soon_after_a_long_loss_of_replies` in `tests/overlay/test_resolver.py`.

@@ -99,6 +99,7 @@ class BlockAssembler:
     def add_entry(self, entry: LedgerEntry) -> None:
         for value in (entry.block, entry.body, entry.manifest):
             self._add_value(value)
+        self.continue_assembly()
 
     def add_block(self, block: Block) -> None:
         self._add_value(block)

@@ -14,7 +14,7 @@ from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest
+from loom_mesh.network.chunks import ChunkAction, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, STATUS_BYTES, ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
@@ -45,6 +45,7 @@ REPAIR_QUOTA_PARTS = 16  # Repairing nodes alternate after this much.
 # Nodes that still vote lack little, so their requests may be a drain. These limit them per window.
 VOTER_WINDOW_PARTS = 2  # Each, in addition to this server's share of the urgent quota.
 MAX_COPY_COUNT = 2  # Of one chunk to one peer, until the limits of voters renew.
+MAX_REFUSAL_COUNT = 2  # To one peer beyond those limits, which is as many requests as it has open.
 VOTER_RENEWAL_WINDOWS = 4  # In an overdue epoch, only every this many windows renew the limits.
 MAX_SHORTAGE_COUNT = 16  # Of windows too full for one chunk, less the others. From half of it, SYNC has a quota.
 # Shares of a requester's usage that each window subtracts.
@@ -73,6 +74,8 @@ class SyncServer:
         self._downloads: dict[bytes, _Download] = {}
         self._urgent_bytes: Counter[bytes] = Counter()
         self._download_bytes: Counter[bytes] = Counter()
+        self._outbox = outbox
+        self._refusal_counts: Counter[bytes] = Counter()
         self._voter_bytes: Counter[bytes] = Counter()
         self._copy_counts: Counter[tuple[bytes, bytes | ChunkKey]] = Counter()  # By peer, and digest or key.
         self._window_bytes = self._urgent_voter_bytes = self._overdue_count = 0
@@ -111,6 +114,7 @@ class SyncServer:
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
             self._voter_bytes, self._urgent_voter_bytes, self._copy_counts = Counter(), 0, Counter()
+            self._refusal_counts.clear()
         self._urgent_bytes = _decay_usage(self._urgent_bytes, URGENT_USAGE_DECAY)
         decay_share = DOWNLOAD_USAGE_DECAY * server_count / len(state.registry)  # A drain can use every server.
         self._download_bytes = _decay_usage(self._download_bytes, decay_share)
@@ -135,6 +139,7 @@ class SyncServer:
             self._idle_server.handle_request(peer, request)
             return request.action == ChunkAction.CANCEL
         if self._exceeds_voter_limit(peer, key) or self._copy_counts[peer, key.digest or key] >= MAX_COPY_COUNT:
+            self._refuse_request(peer, request)
             return True
         if key.stream == Stream.SNAPSHOT and key.index in self._archive.store.list_snapshots():
             self._snapshot_pins[key.index] = RETENTION_WINDOWS
@@ -152,6 +157,12 @@ class SyncServer:
         self._unreadable_key = None
         self._answer_request(peer, request)
         return self._unreadable_key != key
+
+    def _refuse_request(self, peer: bytes, request: ChunkRequest) -> None:
+        """After an offer, silence would cost the peer a timeout. A peer that keeps requesting gets no more replies."""
+        if request.action == ChunkAction.SEND and self._refusal_counts[peer] < MAX_REFUSAL_COUNT:
+            self._refusal_counts[peer] += 1
+            self._outbox.send_to_peer(Peer(peer), ChunkStatus(request.key, False), TrafficAccount.SYNC)
 
     def _read_chunk(self, peer: bytes, key: ChunkKey) -> bytes | None:
         if (data := self._chunks.read_chunk(key)) is None:
