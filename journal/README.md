@@ -51,6 +51,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Stored runs behind one reader](stored-runs.md)
 - [Draws that a leader cannot steer](frozen-draws.md)
 - [Scheduled draws](scheduled-draws.md)
+- [What a newcomer downloads](newcomer-bytes.md)
 - [Departures, expiry and steering](long-run-membership.md)
 - [Timer-driven views and block templates](views-and-templates.md)
 - [A default block bounds failed views](default-block.md)

@@ -6,7 +6,7 @@
 
 | Cause | Fix |
 |---|---|
-| After each snapshot, a newer one seemed cheaper than the deltas: stored deltas counted as missing, and the snapshot's compression is a guess | Stored deltas cost nothing, and each loaded snapshot doubles the estimate for the next |
+| After each snapshot, a newer one seemed cheaper than the deltas: stored deltas counted as missing, and the snapshot's compression is a guess | Stored deltas cost nothing, and each loaded or abandoned snapshot doubles the estimate for the next |
 | Servers prefer recent deltas, and repeat only the offer for a peer's latest request, so the last chunks of a snapshot starved | Deltas are requested once the snapshot is complete |
 | A lagging node's window is extended, which it took for a pause, and so it repaired old history | Repair waits for the weights while the ledger grows |
 | A public node's quota for peers behind symmetric NATs counted no snapshot download, and no peer whose `Presence` had cancelled its misses | Each such peer gets twice the chain's growth |

@@ -32,7 +32,8 @@ MIRROR_SNAPSHOT_SHARE = 0.06  # No traffic cap limits a mirror, so it is about t
 CURRENT_BASE_DISCOUNT = 0.5  # A switch discards the chunks in flight, and the servers' pins.
 FAILURE_COST_FACTOR = 4.0  # For each timeout of a base, whose data all peers may lack.
 MAX_FAILURE_COUNT = 16
-REPEAT_COST_FACTOR = 2.0  # For each snapshot of this catch-up. If their cost is underestimated, none ever ends it.
+# For each snapshot that this catch-up has loaded or abandoned. If their cost is underestimated, none ever ends it.
+REPEAT_COST_FACTOR = 2.0
 
 
 @dataclass(frozen=True)
@@ -61,7 +62,7 @@ class WeightSync:
         self._is_loading = False
         self._part_epochs: dict[bytes, int] = {}  # By the digest of each requested part.
         self._backlog_epoch = ledger.state.epoch  # That of the ledger when the tip last advanced or equalled it.
-        self._next_delta_epoch = self._loaded_count = 0
+        self._next_delta_epoch = self._repeat_count = 0
         self._progress_time, self._progress_epoch = outbox.time(), ledger.tip_epoch
         self._download_time, self._ledger_epoch = outbox.time(), ledger.state.epoch
         self._failure_counts: Counter[int | None] = Counter()  # By snapshot epoch. None stands for the tip.
@@ -110,7 +111,7 @@ class WeightSync:
     def check_progress(self, timeout_seconds: float) -> None:
         now, ledger = self._outbox.time(), self._ledger
         if ledger.tip_epoch >= ledger.estimate_latest_epoch():
-            self._loaded_count = 0
+            self._repeat_count = 0
         self._end_obsolete_adoption()
         if self._progress_epoch != ledger.tip_epoch:
             del self._failure_counts[None]
@@ -136,6 +137,7 @@ class WeightSync:
         if (base_epoch := self._select_base(list(epochs), ledger.stored_epoch)) != self.snapshot_epoch:
             self._fetcher.cancel_fetches(self._handle_part)
             self._next_delta_epoch, self._part_epochs = 0, {}
+            self._repeat_count += bool(self._snapshot and self._snapshot.stored_bytes and not self.has_timed_out())
             self._start_snapshot(base_epoch)
             self._delete_loose_chunks()
         if (snapshot := self._snapshot) is None:
@@ -170,7 +172,7 @@ class WeightSync:
             if self._snapshot and self._snapshot.epoch == epoch:
                 snapshot_bytes = max(1, snapshot_bytes - self._snapshot.stored_bytes)
             else:
-                snapshot_bytes *= REPEAT_COST_FACTOR**self._loaded_count
+                snapshot_bytes *= REPEAT_COST_FACTOR**self._repeat_count
             share = MIRROR_SNAPSHOT_SHARE if epoch in self._list_mirrored_epochs() else COMPRESSED_SNAPSHOT_SHARE
             byte_count = delta_count * layout.delta_bytes + share * snapshot_bytes
             byte_count *= CURRENT_BASE_DISCOUNT if epoch is not None and epoch == self.snapshot_epoch else 1
@@ -296,7 +298,7 @@ class WeightSync:
         self._start_snapshot(None)
         self._failure_counts.clear()
         if result:
-            self._loaded_count += 1
+            self._repeat_count += 1
             self._outbox.emit(SnapshotLoaded(result))
         self._delete_loose_chunks()
 
