@@ -251,7 +251,9 @@ class TrafficBudget:
     def _count_credit_bytes(self) -> int:
         """Once that credit is revoked, some of it pays for the paths on which the next commit certificate arrives."""
         min_bytes = min(MIN_CREDIT_BYTES, int(MAX_CREDIT_SHARE * self._limit_bytes) // 2)
-        return max(min_bytes, min(self.credit_bytes, int(MAX_CREDIT_SHARE * self._limit_bytes)))
+        if self.credit_bytes <= min_bytes or self._is_over_cap():
+            return min_bytes
+        return min(self.credit_bytes, int(MAX_CREDIT_SHARE * self._limit_bytes))
 
     def _get_lag_bytes(self) -> int:
         return max(0, (1 + self.lag_epoch_count) * self._limit_bytes - self._window_limit_bytes)
