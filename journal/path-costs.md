@@ -51,3 +51,9 @@ nodes, 4,750 openings then took 587 repeated lookups instead of 1,468, and their
 - **Intervals that grow while the mesh waits.** Beyond the router's timeout, a keepalive keeps nothing. So declared paths close once a node has timed out and
   the tip is a minute overdue, and only the directory's paths remain. Retries grow to 60 s for all peers together, and to 120 s for one.
 - **Leases for the first directory node.** A provider's NAT may lie beyond the hop limit, and one directory node must still reach its customers.
+
+## Spreading the load
+
+A node's four directory nodes are drawn from its 32 successors by key, not 12. Among 4,000 random keys, the busiest one then has 40 clients instead of 48,
+with a mean of 20 (ten draws; 64 successors give 39). Records are published again after 75 to 100% of their interval, so founders do not repeat their first burst.
+Epoch 1 of `benchmark-4000` with 1,500 simulated nodes, seed 2, took 24 s, and its worst window had 57 kB.
