@@ -85,7 +85,7 @@ def list_violations_of_late_founders(config, nodes):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("node_count", [19, 37, 48, 76])
+@pytest.mark.parametrize("node_count", [19, 37, 46, 76])
 def test_late_founders_that_hear_only_each_other_do_not_train_on_checkpoint_zero(node_count):
     config = create_small_config(node_count=node_count)
     assert list_violations_of_late_founders(config, tuple(range(node_count // 3))) == []
