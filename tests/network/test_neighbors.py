@@ -169,3 +169,14 @@ def test_lookup_takes_a_handshake_after_three_were_ignored(network):
         directory.endpoint._sessions.open_session(requester.key).received_lookup_timestamp = 10**6
     finalize_epochs(network)
     assert any(is_delivered(requester, target, byte_count=100) for _ in range(3))
+
+
+def test_stolen_secret_does_not_decrypt_a_lookup_without_a_session(network, request):
+    """The open case of journal/key-exchange.md."""
+    requester, target = start_strangers(network)
+    assert is_delivered(requester, target, byte_count=0)
+    lookup = network.packets[0]
+    directory = next(host for host in network.hosts.values() if host.address == lookup.destination)
+    directory.restart_endpoint()
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="it uses the static keys"))
+    assert lookup_datagrams.decode_lookup(directory.endpoint._sessions, lookup.data) is None
