@@ -18,6 +18,7 @@ from loom_mesh.chain.credit import (
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import MAX_TALLY_LENGTH, Aggregate, Receipt
 from loom_mesh.chain.state import ChainState, CreditPeriod
+from loom_mesh.chain.task_sizes import count_pacing_members
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.network.messages import CLAIM_PROOF_BYTES, Claim
@@ -38,10 +39,17 @@ class _Collection:
 
 
 def list_collectors(state: ChainState, period: CreditPeriod, attempt: int) -> list[int]:
-    """Only an attester can check claims. Public ones come first, because every member can reach them."""
+    """Only an attester with all results can check claims, so those that the task size suits come first.
+
+    Among them, public ones come first, because every member can reach them.
+    """
     order = shuffle_nodes(period.attesters, "collectors", period.last_epoch)
     registered = list(filter(set(state.registry).__contains__, order))
-    registered.sort(key=lambda node_id: not is_public(state.accounts[node_id].profile.reachability))
+    profiles = {node_id: state.accounts[node_id].profile for node_id in registered}
+    speeds = sorted((profile.tokens_per_second for profile in profiles.values()), reverse=True)
+    pacing_speed = min(speeds[: count_pacing_members(period.threshold, period.attester_count)], default=0)
+    registered.sort(key=lambda node_id: not is_public(profiles[node_id].reachability))
+    registered.sort(key=lambda node_id: profiles[node_id].tokens_per_second < pacing_speed)
     indices = range(attempt * COLLECTOR_COUNT, (attempt + 1) * COLLECTOR_COUNT) if registered else ()
     return [registered[index % len(registered)] for index in indices]
 
@@ -68,15 +76,19 @@ class Claimant:
         self._sent: dict[int, tuple[int, int]] = {}  # By last epoch: the attempt and epoch mask of the latest claim.
 
     def iterate_due_claims(
-        self, local: LocalState, results: Mapping[int, TaskResult]
+        self, local: LocalState, results: Mapping[int, TaskResult], is_training: bool
     ) -> Iterator[tuple[list[int], Claim]]:
-        """Yield each claim with its receivers: once per attempt, and again when a late result adds to it."""
+        """Yield each claim with its receivers: once per attempt, and again when a late result adds to it.
+
+        Each further claim costs a receipt, so a member that `is_training` first finishes the tasks of the period.
+        """
         periods = _list_own_periods(local)
         self._sent = {epoch: sent for epoch, sent in self._sent.items() if epoch in periods}
         for last_epoch, period in periods.items():
             index, (attempt, offset) = period.members.index(local.node_id), locate_attempt(period, local.state.epoch)
             hashes, mask = _select_hashes(period, results)
             is_due = offset >= index % count_claim_epochs(len(period.members))
+            is_due &= not is_training or max(results, default=0) >= last_epoch
             if is_due and mask & ~period.credited[index] and self._sent.get(last_epoch) != (attempt, mask):
                 self._sent[last_epoch], secret = (attempt, mask), derive_period_secret(period, hashes, mask)
                 can_attest = mask == period.epoch_mask and index < period.attester_count and not period.key
