@@ -6,7 +6,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Results and checks
 
 - [The speed-up of real meshes](real-speedup.md)
-- [Task sizes by group](task-sizes.md)
+- [Task sizes that follow the epoch](task-sizes.md)
 - [A lease for P4, not merged](pace-lease.md)
 - [A benchmark in which an exchange can help](node-speed-benchmark.md)
 - [Adversarial review](adversarial-review.md)

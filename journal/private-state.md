@@ -15,7 +15,7 @@ early enough for the credit secret, and for the sketch. It then takes the first 
 
 | Option | Gives | Affordable if |
 |---|---|---|
-| Continue, replaying late tasks | Whatever the sequence already had | The backlog is at most 4, or spare time clears it within 128 epochs and the era |
+| Continue, replaying late tasks | Whatever the sequence already had | The backlog is at most 4 ([24 after a load spike](task-sizes.md#members-that-fall-behind)), or spare time clears it within 128 epochs and the era |
 | Replay the sketch's window (attesters only) | Signatures and credit | The same |
 | Start at the group's last or next offset reset | Credit at once, signatures 127 epochs later | Always, after at most 63 idle epochs |
 

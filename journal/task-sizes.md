@@ -1,39 +1,98 @@
-# Task sizes by group
+# Task sizes that follow the epoch
 
 ## Problem
 
-In [the run of 512 processes](real-speedup.md), tasks filled 53% of the time. A group attests when its 23rd honest member
-of 42 has finished, and the slowest group paces the mesh. With equal processors, the same simulated mesh filled 97%.
+In [the run of 512 processes](real-speedup.md), tasks filled 53% of the time. All groups had one size, and the slowest group
+paced the mesh. Simulated groups trained at 148 tokens/s at 512 nodes, and at 130 at 64. The threshold-th fastest member
+allows about 212. The default task lasted one link roofline: 2 s at 1.3B, beside 4 s of fixed work.
 
-## Choice
+## Decision
 
-With `mesh.task_seconds`, each group's task suits its member of rank `1.15 * threshold` by declared speed, or its median
-member if that is slower. Before, all groups had the size that suited the registry's lower quartile. Hostile members can hold
-the deciding rank of a depleted group, so no task falls below half of the quartile's size.
+A size is a duration times a speed times a correction; [chain.md](../docs/chain.md#task-sizes) has the rules.
+
+- **Duration.** A leader declares the time from its own group's attestation to the block, per epoch. That excludes its
+  group's training, so the loop has no gain while all groups are alike. The chain moves 5% towards each declaration, which
+  tracks their median without storing them.
+- **Floor.** Six times the time for a delta. A task's fixed cost is about as long as that: 25 ms against 20 ms at 1M
+  (measured), and 6.0 against 5.8 core-seconds at 1.3B. Without it, sizes converge to `speed * (duration - fixed cost)`.
+- **Speed.** That of the member an eighth of the group behind the threshold, among those present at the last reset.
+- **Correction.** A group attests its own lateness with its usual threshold.
+- **Weights.** Gradients are normalized per task, so sketches are weighted by the root of their task size. With sizes 10 and
+  30, `S` rose from 1.64 to 1.81 and 1.85 (two seeds, no network); equal sizes give 1.81 and 1.88.
 
 ## Measurements
 
-Simulated, `scenarios/benchmark-512.toml`, 6 kB, 110 epochs, one seed each, with `benchmarks/epoch_time.py`. Founders
-declared their speeds in the genesis. A fixed task's time is that at the mean speed; a group's is that of its deciding member.
+Simulated with `benchmarks/epoch_time.py`, from epoch 14, one run each. The overlay changed between the blocks of rows.
 
-| Groups | Speed sigma | Task | Mean epoch | Merged |
+| Nodes, groups, seed | Sizes | Tokens/s per group | Mean epoch | Merged |
 |---|---|---|---|---|
-| 12 | 0 | Fixed, 12 s | 12.4 s | 100% |
-| 12 | 0.5 | Fixed, 7 s | 13.2 s | 100% |
-| 12 | 0.5 | Fixed, 10 s | 15.9 s | 98.9% |
-| 8 | 0.5 | Fixed, 10 s | 13.8 s | 99.5% |
-| 12 | 0.5 | By group, 13 s; 15 s | 17.3 s; 17.8 s | 98.6%; 97.3% |
-| 10 | 0.5 | By group, 14 s | 15.7 s | 99.2% |
-| 8 | 0.5 | By group, 13 s; 15 s | 14.3 s; 16.8 s | 99.3%; 98.9% |
+| 64, 3, 1 | Fixed, 9 s | 152 | 14.8 s | 97.7% |
+| 64, 3, 1; 2 | Following; lateness by leaders | 182; 169 | 9.5 s | 100% |
+| 256, 6, 2 | The same | 165 | 10.0 s | 100% |
+| 512, 12, 3 | The same | 169 | 14.5 s | 100% |
+| 256, 12, 2 | The same | 144 | 14.0 s | 100% |
+| 256, 12, 2 | Attested lateness, with false reports at the start | 141 | 13.0 s | 100% |
+| 128, 6, 4 | Final rules | 169 | 8.6 s | 99.9% |
 
-Tokens were counted only in a later pair with 12 groups: 1,721 per second with fixed tasks of 10 s, and 1,731 with 14 s by group.
-Both runs exceeded the cap, as did two of the table. **We expected a gain of 15 to 35%, and measured none.** The benchmark
-scenarios therefore keep fixed sizes.
+Oracles had reached 196 at 512 nodes over 26 epochs, by sizing for the threshold-th signer itself. Over 800 modelled epochs
+that gave 165 and 42 resets, because slower members lose their private state and cannot replace one that crashes.
 
-In one timeline, a group was missing in about every third epoch, and each miss cost 10 s. Our guess is that members which
-started a task late did not sign it. They now sign while the epoch is open; the comparison has not been repeated since.
+The reserve, calculated for 3,000 eras with 5% non-signers and 30% churn an hour. Each cell has the tokens/s, those that
+remain if a reset costs 14 epochs of learning, and the resets per group and era.
 
-## Not built
+| Threshold of members | Reserve 1 | 3 | 5 | 7 | 9 |
+|---|---|---|---|---|---|
+| 11 of 21 | 200, 187, 0.8 | **187, 184, 0.2** | 167, 166, 0.0 | 142, 142, 0.0 | |
+| 16 of 28 | 185, 166, 1.2 | **180, 173, 0.4** | 167, 165, 0.1 | 150, 149, 0.0 | |
+| 23 of 43 | 187, 161, 2.1 | 190, 175, 1.0 | **185, 178, 0.4** | 177, 175, 0.2 | 166, 166, 0.0 |
+| 26 of 63 | 218, 183, 2.1 | 227, 205, 1.0 | 226, 216, 0.4 | **221, 217, 0.1** | 213, 212, 0.0 |
 
-Dealing the members to the groups by speed would make the groups equal. By our estimate, the heavier tail of the hostile count
-raises the threshold by one or two, which takes half of the gain.
+The best reserve is a tenth of the group, and the optimum is flat. An eighth also covers attackers that all withhold.
+
+## What failed
+
+- **Sizes by declared speed alone, for a stated duration:** 1,731 tokens/s against 1,721 with fixed sizes, where we expected 15
+  to 35% more. Split training votes and a limit on overlap hid the gain.
+- **Lateness in the leader's declaration.** A group leads once in as many epochs as there are groups. Until then it slows the
+  mesh, the other leaders measure that wait, and all tasks grow: epochs went from 12 to 19 s with 12 groups. A low quantile of
+  the declarations would let a tenth of hostile leaders cancel all growth. A bit in the training statement would split its votes.
+- **Late if the epochs exceed the plan.** Equal machines have no slack, so all reported lateness after any long epoch: 1,763
+  tokens/s on eight nodes. Comparing the group's own time per task gave 1,864.
+- **Lateness from the first tasks.** They wait for new paths, so 11 of 12 groups shrank by 8% for 40 epochs.
+
+## Members that fall behind
+
+A member idled once its backlog exceeded 4 without spare time, and then never measured that its load had ended. It now
+continues up to a backlog of 24 if it kept up within 64 epochs. Real processes, 16 epochs at a sixth of a core: 30 credits in
+the 24 epochs measured afterwards, against 23 to 26 of the others. Members that never keep up still stop, since late results cost operations.
+
+Even so, 512 real processes put 4 to 6 late proofs into each block. Lagging members now claim a period once they have
+finished it and prove every 24 epochs, and collectors are members that keep up. In 77 simulated epochs of 128 nodes, late
+proofs fell from 40 to 12 and receipts from 208 to 180. The chain held 1% less credit at that moment.
+
+## The end of a run
+
+A run waited four attempts for any member without credit, such as a forger: 18 blocks after the demo's 16 epochs. All periods
+now close with the last task, and one attempt suffices if it credits a threshold. Proofs after the end cover the others,
+a task that is still running included. 16 real processes ended after 4 blocks. A pending audit still holds the end.
+
+## Eight trusted nodes
+
+Simulated, epochs 30 to 70. The roofline is 2,048 tokens/s.
+
+| Payload | Depth 3: tokens/s, epoch | Depth 2 |
+|---|---|---|
+| 12 kB | 1,864, 11.2 s | 1,994, 10.2 s |
+| 16 kB | 1,907, 12.6 s | **2,006, 12.1 s** |
+| 17.4 kB, about the most that the cap allows | | 2,014, 13.2 s |
+
+Without a network, 1,550 epochs of 25 sequences at 16 kB and depth 2 reach 0.9625 on `code_tune`: `S` = 3.88 per task token, or
+3.8 at the simulated rate (calculated, one seed). The scenario has 1,450 epochs. No real run has reached the target yet.
+
+## Open
+
+- Where the floor or `mesh.task_seconds` exceeds the network's time, nothing paces the mesh to the duration. It runs at its
+  slowest group's deciding member, and the reserve falls behind slowly.
+- A member as fast as the pace earns with a constant lag after a spike, but signs again only in the next era.
+- The duration needs 14 blocks to double, and a successor starts from the first guess again.
+- Dealing members to groups by speed gains 2 to 3% (calculated), and is not built.
