@@ -130,3 +130,19 @@ def test_leaver_of_three_nodes_gets_all_credit(period_epochs):
     simulation.request_leave(simulation.hosts[0])
     assert simulation.run_to_epoch(50) and not simulation.hosts[0].process
     assert_merged_tasks_are_credited(simulation, simulation.hosts, 24)
+
+
+@pytest.mark.slow
+def test_member_keeps_earning_credit_with_few_proofs_after_a_load_spike():
+    """It is as fast as the others, so it stays about 15 epochs behind."""
+    mesh_settings = {"group_count": 1, "era_epochs": 256}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=6, training_seconds=10, epoch_count=80))
+    host = simulation.hosts[-1]
+    assert simulation.run_to_epoch(8)
+    host.job_duration_factor = 6
+    assert simulation.run_to_epoch(26)
+    host.job_duration_factor = 1
+    assert simulation.run_to_epoch(62)
+    bodies = (item.entry.body for item in simulation.monitor.chain.values())
+    assert simulation.get_credit(host) >= 35
+    assert sum(isinstance(operation, LateProof) for body in bodies for operation in body) <= 3
