@@ -38,6 +38,7 @@ class BroadcastRecorder:
         self.times = defaultdict(dict)  # By kind and item, then by node.
         observe_method(Broadcast, "publish_message", self.record_message)
         observe_method(Membership, "handle_message", self.record_operation)
+        observe_method(Membership, "handle_body", self.record_body)
         observe_method(Records, "update_worst_window", lambda _, item: self.windows.append(item))
 
     def record_item(self, local, kind, item):
@@ -49,6 +50,9 @@ class BroadcastRecorder:
     def record_message(self, broadcast, message, sender=None):
         kind = message.topic.kind.name.lower() if isinstance(message, Certificate) else type(message).__name__
         self.record_item(broadcast._local, kind, create_announcement(message))
+
+    def record_body(self, membership, epoch, body):
+        self.record_item(membership._local, "body", (epoch, body))
 
     def record_operation(self, membership, _, message):
         if operation := getattr(message, "operation", None):
@@ -72,7 +76,7 @@ class BroadcastRecorder:
             sent = [sum_bytes(item.sent_bytes_by_type, labels) for item in windows]
             print(f"{name} sent: mean {statistics.fmean(sent):.0f}, p99 {get_quantile(sent, 0.99)}, max {max(sent)}")
         print(
-            "busiest in operations:",
+            "busiest:",
             max(windows, key=lambda item: sum_bytes(item.sent_bytes_by_type, LABELS["operations"])),
         )
         totals = [item.window.sent_bytes + item.window.received_bytes for item in windows]

@@ -9,8 +9,20 @@ import pytest
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
-from loom_mesh.network.messages import Announcement, BroadcastRequest, BroadcastSubscription, DeliveryMode
-from loom_mesh.overlay.broadcast import COPY_FACTOR, MAX_OPEN_ANNOUNCEMENTS, SOURCE_COUNT, Broadcast
+from loom_mesh.network.messages import (
+    Announcement,
+    BlockTemplate,
+    BroadcastRequest,
+    BroadcastSubscription,
+    DeliveryMode,
+)
+from loom_mesh.overlay.broadcast import (
+    COPY_FACTOR,
+    DRAWN_SOURCE_EPOCHS,
+    MAX_OPEN_ANNOUNCEMENTS,
+    SOURCE_COUNT,
+    Broadcast,
+)
 from loom_mesh.overlay.ranking import MAX_CORE_SIZE, MIN_FAN_OUT, Ranking
 
 
@@ -35,11 +47,13 @@ class BroadcastMesh:
 
     def _create_local_state(self, node_id):
         key = SimpleNamespace(transport_secret=node_id.to_bytes(32))
-        return self.network.create_local_state(node_id, state=SimpleNamespace(epoch=self.epoch), key=key)
+        return self.network.create_local_state(
+            node_id, state=SimpleNamespace(epoch=self.epoch), key=key, plan=SimpleNamespace(body_bytes=1200)
+        )
 
     def deliver_message(self, sender, receiver, message):
         assert sender is None or can_connect(self.profiles[sender].reachability, self.profiles[receiver].reachability)
-        if not isinstance(message, Certificate):
+        if not isinstance(message, Certificate | BlockTemplate):
             self.broadcasts[receiver].handle_message(sender, message)
             return
         self.reached_nodes.add(receiver)
@@ -54,16 +68,20 @@ class BroadcastMesh:
             )
         self.network.scheduler.advance_time(1)
 
-    def run_epoch(self, origin):
-        """Return how many nodes the certificate reached."""
+    def run_epoch(self, origin, is_template=False):
+        """Return how many nodes the message reached."""
         self.reached_nodes.clear()
         self.network.sent_messages.clear()
-        certificate = Certificate(Topic(Kind.COMMIT, self.epoch + 1), b"", Aggregate(b"\1", bytes(48)))
-        self.network.schedule_event(origin, 0, self.deliver_message, None, origin, certificate)
+        message = Certificate(Topic(Kind.COMMIT, self.epoch + 1), b"", Aggregate(b"\1", bytes(48)))
+        message = BlockTemplate(self.epoch + 1, bytes(48), b"", bytes(48)) if is_template else message
+        self.network.schedule_event(origin, 0, self.deliver_message, None, origin, message)
         self.network.scheduler.advance_time(30)
         self.epoch += 1
         self.start_epoch()
         return len(self.reached_nodes | self.network.silent_nodes)
+
+    def list_edges(self):
+        return {(node, source) for node in self.profiles for source in self.broadcasts[node].sources}
 
     def count_messages(self, message_type):
         return Counter(sender for sender, _, item in self.network.sent_messages if isinstance(item, message_type))
@@ -125,3 +143,31 @@ def test_public_nodes_outside_the_core_supply_only_nodes_that_cannot_punch_holes
     assert mesh.run_epoch(origin=499) == 500
     copy_counts = mesh.count_messages(Certificate)
     assert sum(copy_counts[node] for node in range(100) if node not in mesh.ranking.core) <= 80
+
+
+@pytest.mark.parametrize("origin", [0, 100, 499])
+@pytest.mark.parametrize("silent_count", [0, 25])
+def test_template_of_any_leader_reaches_all_nodes_over_existing_edges(create_mesh, origin, silent_count):
+    mesh = create_mesh(100, 80, 320)
+    mesh.run_epoch(origin=1)
+    edges, core = mesh.list_edges(), mesh.ranking.core
+    edges |= {edge[::-1] for edge in edges} | set(itertools.product(core, core))
+    mesh.network.silent_nodes = set(random.Random(0).sample(sorted(set(range(500)) - {origin}), silent_count))
+    mesh.start_epoch = lambda: None
+    assert mesh.run_epoch(origin, is_template=True) == 500
+    assert {(sender, receiver) for sender, receiver, _ in mesh.network.sent_messages} <= edges
+    assert mesh.count_messages(BlockTemplate).total() <= (1.2 if silent_count else 1.03) * 500
+
+
+def test_edges_change_slowly_under_churn_and_every_node_draws_new_ones(create_mesh):
+    mesh, generator = create_mesh(40, 32, 128), random.Random(0)
+    first_edges, new_edge_counts = mesh.list_edges(), []
+    for _ in range(DRAWN_SOURCE_EPOCHS):
+        edges = mesh.list_edges()
+        mesh.keys[generator.randrange(200)] = generator.uniform(0, 200)
+        assert mesh.run_epoch(origin=1) == 200
+        new_edge_counts.append(len(mesh.list_edges() - edges))
+    assert sum(new_edge_counts) / DRAWN_SOURCE_EPOCHS < 0.05 * len(first_edges) and max(new_edge_counts) < 0.15 * len(
+        first_edges
+    )
+    assert len({node for node, _ in mesh.list_edges() - first_edges}) > 150

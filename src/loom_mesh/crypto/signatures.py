@@ -51,6 +51,19 @@ def _derive_scalar(secret_key: bytes) -> int:
     return int.from_bytes(secret_key) % (GROUP_ORDER - 1) + 1
 
 
+@functools.lru_cache(maxsize=256)
+def _verify_signature(public_keys: tuple[bytes, ...], message: bytes, signature: bytes) -> bool:
+    """A node checks an operation when it forwards it, when a body names it, and when it applies the block."""
+    try:
+        key_sum = sum(map(decode_public_key, public_keys), BlstP2Element())
+        point = BlstP1Element.uncompress(signature)
+    except ValueError:
+        return False
+    if key_sum == BlstP2Element():  # Colluders can choose such keys, and an honest node then aggregates them.
+        return bool(public_keys) and bool(point == BlstP1Element())
+    return bool(final_verify(miller_loop(point, GENERATOR), miller_loop(_hash_to_curve(message), key_sum)))
+
+
 class BlsScheme:
     def derive_public_key(self, secret_key: bytes) -> bytes:
         return bytes(GENERATOR.scalar_mul(_derive_scalar(secret_key)).compress())
@@ -62,14 +75,7 @@ class BlsScheme:
         return bytes(functools.reduce(operator.add, map(BlstP1Element.uncompress, signatures)).compress())
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        try:
-            key_sum = sum(map(decode_public_key, public_keys), BlstP2Element())
-            point = BlstP1Element.uncompress(signature)
-        except ValueError:
-            return False
-        if key_sum == BlstP2Element():  # Colluders can choose such keys, and an honest node then aggregates them.
-            return bool(public_keys) and bool(point == BlstP1Element())
-        return bool(final_verify(miller_loop(point, GENERATOR), miller_loop(_hash_to_curve(message), key_sum)))
+        return _verify_signature(tuple(public_keys), message, signature)
 
 
 BLS = BlsScheme()

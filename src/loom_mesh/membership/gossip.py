@@ -52,6 +52,7 @@ UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for e
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_OMISSION_COUNT = 3  # A parent is replaced once other sources have supplied this many more operations than it.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about one announcement per epoch.
+AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
 
 
@@ -59,6 +60,7 @@ SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
 class _Forwarded:
     operation: Operation
     epoch: int
+    time: float
     is_climbing: bool
     holders: set[int | None]  # The peers that have sent, received or announced it.
     informed: set[int] = field(default_factory=set)  # They got its id, and may request it once.
@@ -139,12 +141,19 @@ class OperationGossip:
         return [*(item.operation for item in self._forwarded.values()), *waiting]
 
     def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
-        """Among operations of equal priority, those that have spread come first."""
-        self._waiting.shuffle_senders(self._random)
-        forwarded = [item.operation for item in self._forwarded.values()]
-        self._random.shuffle(forwarded)
-        forwarded += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
-        return self._waiting.select_body(self._local.rules, state, declarations, forwarded)
+        """Voters would have to request an operation that has not spread yet, which only the quorum's are worth."""
+        max_time, pool = self._outbox.time() - self._get_announcement_age(False), OperationPool()
+        for sender_key, operation in self._waiting.iterate_operations():
+            if isinstance(operation, QuorumOperation):
+                pool.add_operation(sender_key, operation)
+        pool.shuffle_senders(self._random)
+        items = self._forwarded.values()
+        spread = [
+            item.operation for item in items if item.time <= max_time or isinstance(item.operation, QuorumOperation)
+        ]
+        self._random.shuffle(spread)
+        spread += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
+        return pool.select_body(self._local.rules, state, declarations, spread)
 
     def submit_operation(self, operation: Operation, delay_seconds: float = 0) -> None:
         """Spread an operation of this node, unless another node's version arrives within `delay_seconds`."""
@@ -254,7 +263,9 @@ class OperationGossip:
         self._routine_bytes += byte_count * is_routine(local.state, operation)
         self._waiting.remove_operation(sender_key, operation)
         holders: set[int | None] = {sender, *(node for node, ids in self._offers.items() if operation_id in ids)}
-        item = self._forwarded[operation_id] = _Forwarded(operation, local.state.epoch, is_climbing, holders)
+        item = self._forwarded[operation_id] = _Forwarded(
+            operation, local.state.epoch, self._outbox.time(), is_climbing, holders
+        )
         if is_climbing:
             is_own_suspect = operation_class == SUSPECT_CLASS and sender == local.node_id
             self._push_operation(item, neighbors.parents, is_own_suspect)
@@ -299,19 +310,26 @@ class OperationGossip:
             self._omission_count = 0
             self._broadcast.replace_parent(source)
 
-    def _schedule_announcements(self) -> None:
-        """By then, a source has usually received the operation from the core."""
-        timing = self._local.timing
-        seconds = timing.estimate_phase_seconds(len(self._local.state.registry))
-        if self._forwarded:
-            self._timers.schedule("up", seconds, functools.partial(self._send_announcements, True))
-            seconds = max(seconds, ANNOUNCEMENT_DELAY_EPOCHS * timing.epoch_seconds)
-            self._timers.schedule("down", seconds, functools.partial(self._send_announcements, False))
+    def _get_announcement_age(self, is_upward: bool) -> float:
+        """By then, a source has usually received the operation from the core, and a subscriber from its parent."""
+        return (1 if is_upward else 2) * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
+
+    def _schedule_announcements(self, directions: Iterable[bool] = (True, False)) -> None:
+        for is_upward in directions if self._forwarded else ():
+            batch_seconds = 0 if is_upward else ANNOUNCEMENT_DELAY_EPOCHS * self._local.timing.epoch_seconds
+            send = functools.partial(self._send_announcements, is_upward)
+            self._timers.schedule(is_upward, max(batch_seconds, self._get_announcement_age(is_upward)), send)
 
     def _send_announcements(self, is_upward: bool) -> None:
-        neighbors = self._broadcast.get_neighbors()
+        neighbors, max_time = (
+            self._broadcast.get_neighbors(),
+            self._outbox.time() - AGE_TOLERANCE * self._get_announcement_age(is_upward),
+        )
         node_ids = neighbors.sources if is_upward else (*neighbors.subscribers, *neighbors.substitutes)
         items = {key: item for key, item in self._forwarded.items() if item.is_climbing or not is_upward}
+        if any(item.time > max_time for item in items.values()):
+            items = {key: item for key, item in items.items() if item.time <= max_time}
+            self._schedule_announcements([is_upward])
         if node_ids and items:
             self._get_editor()
         for node_id in node_ids:

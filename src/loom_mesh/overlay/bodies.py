@@ -6,7 +6,7 @@ so a body that only its leader holds follows the path of the outline.
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -27,8 +27,9 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
 
-REQUEST_TIMEOUT_HOPS = 5
-MAX_REQUEST_COUNT = 6
+REQUEST_TIMEOUT_HOPS = 4
+MAX_REQUEST_COUNT = 4
+MAX_RETRY_RECEIVER_COUNT = 3
 MAX_REPLY_COUNT = 2  # Of one operation to one peer.
 STRANGER_COPY_COUNT = 3  # Of one body, for all peers together that have no edge to this node.
 WITHHOLDING_TIMEOUT_HOPS = 12
@@ -56,6 +57,7 @@ class _NamedBody:
     missing_ids: dict[bytes, set[int]]  # Each with the peers that wait for its operation.
     operations: dict[bytes, Operation] = field(default_factory=dict)  # By id.
     body: Body | None = None
+    failed_holder: int | None = None  # Of the first request.
     byte_count: int = 0
     stranger_bytes: int = 0
     reply_counts: Counter[tuple[int, bytes]] = field(default_factory=Counter)
@@ -65,11 +67,14 @@ class BodyTransfer:
     def __init__(self, outbox: Outbox, local: LocalState, get_neighbors: Callable[[], Neighbors]) -> None:
         self._outbox, self._local, self._get_neighbors, self._timers = outbox, local, get_neighbors, Timers(outbox)
         self._bodies: dict[tuple[int, bytes, Outline], _NamedBody] = {}
+        self._failed_holders: set[int] = set()  # They have left the latest request to them unanswered.
+        self.on_withheld: Callable[[int], None] = lambda node_id: None  # Another peer has supplied what it did not.
         self.list_known_operations: Callable[[], Iterable[Operation]] = tuple
 
     def handle_finalization(self, local: LocalState) -> None:
         """The bodies of the finalized epoch are still served."""
         self._local = local
+        self._failed_holders.intersection_update(self._get_neighbors().sources)
         self._bodies = {key: item for key, item in self._bodies.items() if item.epoch >= local.state.epoch}
 
     def find_body(self, digest: bytes) -> Body | None:
@@ -155,6 +160,8 @@ class BodyTransfer:
         body = tuple(named.operations[item] if isinstance(item, bytes) else item for item in named.outline)
         if hash_body(body) == named.digest and len(msgspec.msgpack.encode(body)) <= self._local.plan.body_bytes:
             named.body = body
+            if named.failed_holder is not None:
+                self.on_withheld(named.failed_holder)
             self._outbox.emit(BodyCompleted(named.epoch, body))
 
     def _send_operation(self, named: _NamedBody, operation_id: bytes, node_id: int) -> None:
@@ -169,17 +176,26 @@ class BodyTransfer:
         named.reply_counts[node_id, operation_id] += 1
         self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS)
 
-    def _send_request(self, named: _NamedBody, sender: int | None, attempt: int) -> None:
-        if not named.missing_ids or named.epoch <= self._local.state.epoch:
+    def _send_request(self, named: _NamedBody, sender: int | None, attempt: int, asked: Sequence[int] = ()) -> None:
+        """Ask the sender of the outline, unless it has failed before. Then alternate with all other sources."""
+        if not named.missing_ids:
+            self._failed_holders.difference_update(asked if len(asked) == 1 else ())
+            return
+        self._failed_holders.update(asked if len(asked) == 1 else ())
+        if attempt == 1 and asked:
+            named.failed_holder = asked[0]
+        if named.epoch <= self._local.state.epoch or attempt >= MAX_REQUEST_COUNT:
             return
         neighbors, timing = self._get_neighbors(), self._local.timing
         candidates = dict.fromkeys([sender, *neighbors.sources, *neighbors.substitutes])
-        if holders := [node for node in candidates if node is not None]:
-            request = BodyRequest(tuple(named.missing_ids)[:MAX_OPERATION_ID_COUNT])
-            self._outbox.send_message([holders[attempt % len(holders)]], request, TrafficAccount.CONSENSUS)
-        if attempt + 1 < MAX_REQUEST_COUNT:
-            seconds = REQUEST_TIMEOUT_HOPS * timing.hop_seconds
-            seconds += self._estimate_upload_seconds() * len(named.missing_ids) / len(named.outline)
-            retry = functools.partial(self._send_request, named, sender, attempt + 1)
-            key = named.epoch, named.digest, named.outline
-            self._timers.schedule(key, timing.compute_backoff_seconds(seconds, attempt // 2), retry)
+        holders = sorted((node for node in candidates if node is not None), key=self._failed_holders.__contains__)
+        receivers = [node for node in holders if node not in asked][: MAX_RETRY_RECEIVER_COUNT if attempt % 2 else 1]
+        if not attempt and sender is not None and sender not in neighbors.sources:
+            receivers = [sender]  # The outline is climbing, so no source holds more.
+        request = BodyRequest(tuple(named.missing_ids)[:MAX_OPERATION_ID_COUNT])
+        self._outbox.send_message(receivers or holders, request, TrafficAccount.CONSENSUS)
+        seconds = REQUEST_TIMEOUT_HOPS * timing.hop_seconds
+        seconds += self._estimate_upload_seconds() * len(named.missing_ids) / len(named.outline)
+        retry = functools.partial(self._send_request, named, sender, attempt + 1, receivers)
+        key = named.epoch, named.digest, named.outline
+        self._timers.schedule(key, timing.compute_backoff_seconds(seconds, attempt // 2), retry)

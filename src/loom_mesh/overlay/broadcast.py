@@ -110,6 +110,7 @@ class Broadcast:
         self._origin_epoch = -math.inf  # Of the latest certificate that this node has created.
         self.sources: list[int] = []
         self.bodies = BodyTransfer(outbox, local, self.get_neighbors)
+        self.bodies.on_withheld = self._demote_parent
 
     def get_neighbors(self) -> Neighbors:
         substitutes, subscribers = self._list_extra_receivers(), list(self._subscribers)
@@ -119,9 +120,15 @@ class Broadcast:
 
     def replace_parent(self, source: int) -> None:
         """`source` supplies what the parent omits."""
-        if source in self.sources and self._parent not in (None, source):
-            self._overtaken_sources.add(self._parent)
+        if source in self.sources and source != self._parent:
+            if self._parent is not None:
+                self._overtaken_sources.add(self._parent)
             self._set_sources(self.sources, source)
+
+    def _demote_parent(self, node_id: int) -> None:
+        others = (node for node in self.sources if node != node_id and node not in self._overtaken_sources)
+        if node_id == self._parent and (source := next(others, None)) is not None:
+            self.replace_parent(source)
 
     def handle_finalization(self, local: LocalState, ranking: Ranking) -> None:
         """Replace the sources that were silent or are no longer near."""
@@ -210,6 +217,10 @@ class Broadcast:
     def record_delivery(self, sender: int, message: BroadcastMessage) -> None:
         """`message` is not verified yet, and may be too early or too late for that."""
         if sender in self.sources:
+            # A message that has climbed reaches some subtrees early, which says nothing about their relays.
+            is_requested = sender in self._unanswered_sources and create_announcement(message) in self._announcers
+            if is_requested and isinstance(message, Certificate):
+                self.replace_parent(sender)
             self._active_sources.add(sender)
             self._overtaken_sources.discard(sender)
             self._unanswered_sources.discard(sender)
@@ -358,16 +369,13 @@ class Broadcast:
         self._timers.schedule(announcement, hop_count * self._local.timing.hop_seconds, request)
 
     def _send_request(self, announcement: Announcement, asked_sources: list[int]) -> None:
-        """Ask each announcer once, the sources first. Such a one becomes the parent."""
+        """Ask each announcer once, the sources first. One that supplies a certificate becomes the parent."""
         announcers = () if announcement in dict(self._deliveries) else self._announcers.get(announcement, ())
         if not (holders := [node for node in announcers if node not in asked_sources]):
             return
         if sources := [node for node in holders if node in self.sources]:
-            if self._parent is not None:
-                self._overtaken_sources.add(self._parent)
             holder = min(sources, key=self._overtaken_sources.__contains__)
             self._unanswered_sources.add(holder)
-            self._set_sources(self.sources, holder)
         else:
             holder = self._random.choice(holders)
         self._send_message([holder], BroadcastRequest(announcement.topic))

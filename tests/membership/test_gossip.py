@@ -1,0 +1,144 @@
+import random
+import statistics
+from collections import Counter
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
+from loom_mesh.membership.gossip import GUARANTEED_SHARE, TOTAL_QUOTA, OperationGossip
+from loom_mesh.membership.routine_rate import TARGET_SHARE, RoutineRate
+from loom_mesh.testbed.adversaries.config import AdversaryConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+def start_mesh(**settings):
+    simulation = Simulation(create_small_config(**{"node_count": 16} | settings))
+    assert simulation.run_to_epoch(3)
+    return simulation
+
+
+def get_core(simulation, node_id):
+    return simulation.hosts[node_id].process.core
+
+
+def list_forwarded(core, operation_type):
+    items = core.membership._gossip._forwarded.values()
+    return [item.operation for item in items if isinstance(item.operation, operation_type)]
+
+
+def create_presence(simulation, node_id, **profile):
+    local = get_core(simulation, node_id).local
+    return local.sign_operation(Presence(node_id, local.state.epoch, b"", Profile(**profile)))
+
+
+def deliver_operations(simulation, sender, receiver, operations):
+    core = get_core(simulation, receiver)
+    for operation in operations:
+        core.membership._gossip.handle_operation(core.local.get_peer(sender).transport_key, operation)
+    core.apply_effects()
+
+
+def find_leaf(simulation):
+    ranks = get_core(simulation, 0).consensus.broadcast._ranking.ranks
+    leaf = max(ranks, key=ranks.__getitem__)
+    return leaf, get_core(simulation, leaf).consensus.broadcast.get_neighbors().parents[0]
+
+
+def test_operation_of_a_leaf_reaches_every_node_about_once_and_becomes_final(monkeypatch):
+    simulation, counts, handle_operation = start_mesh(node_count=24), Counter(), OperationGossip.handle_operation
+    leaf, _ = find_leaf(simulation)
+    presence = create_presence(simulation, leaf, prepared_epoch=7)
+
+    def count_copy(gossip, sender_key, operation):
+        counts[gossip] += operation == presence
+        handle_operation(gossip, sender_key, operation)
+
+    monkeypatch.setattr(OperationGossip, "handle_operation", count_copy)
+    get_core(simulation, leaf).membership.submit_operations([presence])
+    get_core(simulation, leaf).apply_effects()
+    assert simulation.run_to_epoch(7)
+    assert any(presence in block.entry.body for block in simulation.monitor.chain.values())
+    assert len(+counts) >= 23 and counts.total() <= 1.25 * 24
+
+
+def test_two_versions_of_one_report_collapse():
+    simulation = start_mesh(training_seconds=60)
+    local, topic, digests = get_core(simulation, 5).local, Topic(Kind.PREPARE, 2), (bytes(32), b"\1" * 32)
+    for reporter, order in ((1, digests), (2, digests[::-1])):
+        signatures = tuple(local.sign_vote(topic, digest) for digest in order)
+        get_core(simulation, reporter).membership._gossip.submit_operation(Equivocation(5, topic, order, signatures))
+        get_core(simulation, reporter).apply_effects()
+    simulation.advance_time(10)
+    assert [len(list_forwarded(get_core(simulation, node), Equivocation)) for node in range(16)] == [1] * 16
+
+
+def test_node_forwards_no_declaration_and_nothing_after_an_invalid_signature():
+    simulation = start_mesh(node_count=8)
+    presences = [create_presence(simulation, node, prepared_epoch=7) for node in range(3)]
+    forged = replace(presences[0], signature=presences[1].signature)
+    deliver_operations(simulation, 6, 7, [PaceDeclaration(1), forged, presences[1]])
+    deliver_operations(simulation, 5, 7, [presences[2]])
+    assert list_forwarded(get_core(simulation, 7), Presence | PaceDeclaration) == [presences[2]]
+
+
+def test_flood_of_valid_operations_is_bounded_and_displaces_no_other_kind():
+    simulation = start_mesh(node_count=32, training_seconds=60)
+    leaf, parent = find_leaf(simulation)
+    core, topic, digests = get_core(simulation, leaf), Topic(Kind.PREPARE, 2), (bytes(32), b"\1" * 32)
+    signatures = tuple(get_core(simulation, 5).local.sign_vote(topic, digest) for digest in digests)
+    flood = [create_presence(simulation, node, prepared_epoch=7) for node in range(32)]
+    deliver_operations(simulation, parent, leaf, [*flood, Equivocation(5, topic, digests, signatures)])
+    forwarded_bytes = len(msgspec.msgpack.encode(list_forwarded(core, Presence)[1:]))
+    assert GUARANTEED_SHARE < forwarded_bytes / core.local.plan.body_bytes <= TOTAL_QUOTA
+    assert len(list_forwarded(core, Presence)) < len(flood) and list_forwarded(core, Equivocation)
+
+
+@pytest.mark.parametrize(("node_count", "body_bytes"), [(512, 1400), (4000, 2900)])
+def test_authors_of_routine_operations_converge_on_their_share_of_a_body(node_count, body_bytes):
+    rate, generator, shares = RoutineRate(body_bytes), random.Random(0), []
+    for _ in range(60):
+        sender_count = sum(generator.random() < rate.get_probability(node_count) for _ in range(node_count // 2))
+        forwarded_bytes = min(70 * sender_count, body_bytes)
+        rate.record_epoch(forwarded_bytes, forwarded_bytes + body_bytes // 3, node_count)
+        shares.append(70 * sender_count / body_bytes)
+    assert max(shares[4:]) < 1 and TARGET_SHARE / 2 < statistics.fmean(shares[4:]) < 1.25 * TARGET_SHARE
+
+
+@pytest.mark.slow
+def test_node_whose_sources_all_eclipse_it_and_whose_heartbeats_are_lost_stays_registered(monkeypatch):
+    simulation = start_mesh(node_count=24)
+    leaf, _ = find_leaf(simulation)
+    consensus = get_core(simulation, leaf).consensus
+    attackers = list(consensus.broadcast.sources)
+    for node_id in attackers:
+        simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("eclipse",)))
+    monkeypatch.setattr(consensus.broadcast, "_select_sources", lambda: list(attackers))
+    monkeypatch.setattr(consensus, "_send_heartbeat", lambda epoch: None)
+    assert simulation.run_to_epoch(2 * EVICTION_MISS_COUNT)
+    states = [block.state for block in simulation.monitor.chain.values()]
+    assert any(state.missed_heartbeats.get(leaf, 0) >= 3 for state in states)
+    assert all(leaf in state.registry for state in states) and simulation.monitor.records.violations == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("behavior", ["announce_falsely", "eclipse"])
+def test_hostile_roots_fail_no_view_of_an_honest_leader_and_keep_no_operation_out(behavior):
+    simulation = start_mesh(node_count=24)
+    attackers = get_core(simulation, 0).consensus.broadcast.get_neighbors().core[:2]
+    for node_id in attackers:
+        simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig((behavior,)))
+    assert simulation.run_to_epoch(6)
+    for host in simulation.hosts:
+        host.process.core.membership.update_profile(prepared_epoch=7)
+    assert simulation.run_to_epoch(20)
+    chain, state = simulation.monitor.chain, simulation.monitor.latest_state
+    honest_epochs = [
+        epoch for epoch in range(8, 21) if chain[epoch].state.recent[-1].assignment.leader not in attackers
+    ]
+    assert [chain[epoch].entry.block.view for epoch in honest_epochs] == [0] * len(honest_epochs)
+    assert all(state.accounts[node].profile.prepared_epoch == 7 for node in range(24) if node not in attackers)
+    assert simulation.monitor.records.violations == []

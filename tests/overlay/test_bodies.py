@@ -1,0 +1,96 @@
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from loom_mesh.chain.records import PaceDeclaration, Presence
+from loom_mesh.chain.transition import hash_body
+from loom_mesh.network.messages import BodyRequest, OperationPush
+from loom_mesh.overlay.bodies import MAX_REQUEST_COUNT, STRANGER_COPY_COUNT, BodyTransfer, derive_operation_id
+from loom_mesh.overlay.neighbors import Neighbors
+
+BODY_BYTES = 1200
+PRESENCES = tuple(Presence(node_id, 1, bytes(48)) for node_id in range(40))
+
+
+class Line:
+    """Each node has the two previous ones as its sources, and the next one as its child."""
+
+    def __init__(self, create_network, node_count, known=()):
+        self.network, self.nodes = create_network(node_count, self.deliver_message), []
+        for node, outbox in enumerate(self.network.outboxes):
+            local = self.network.create_local_state(
+                node, state=SimpleNamespace(epoch=0), plan=SimpleNamespace(body_bytes=BODY_BYTES)
+            )
+            sources = [source for source in (node - 1, node - 2) if source >= 0]
+            neighbors = Neighbors([], sources[:1], sources, [node + 1], [node + 1, node + 2], [], 4)
+            self.nodes.append(BodyTransfer(outbox, local, lambda neighbors=neighbors: neighbors))
+            self.nodes[node].list_known_operations = lambda: known
+
+    def deliver_message(self, sender, receiver, message):
+        if isinstance(message, BodyRequest):
+            self.nodes[receiver].handle_request(sender, message)
+        else:
+            self.nodes[receiver].handle_operation(message.operation)
+
+    def publish_body(self, body, known):
+        self.nodes[0].list_known_operations = lambda: known
+        self.nodes[0].provide_body(1, 0, lambda _: body)
+        self.send_outline(hash_body(body), self.nodes[0].get_outline(hash_body(body)))
+
+    def send_outline(self, digest, outline):
+        for node, transfer in list(enumerate(self.nodes))[1:]:
+            self.network.schedule_event(node, 0.05 * node, transfer.add_outline, 1, 0, digest, outline, node - 1)
+        self.network.scheduler.advance_time(300)
+
+    def count_messages(self, message_type):
+        messages = self.network.sent_messages
+        return Counter((sender, receiver) for sender, receiver, item in messages if isinstance(item, message_type))
+
+
+@pytest.fixture
+def create_line(create_overlay_network):
+    return lambda *arguments: Line(create_overlay_network, *arguments)
+
+
+def test_node_requests_only_the_operations_that_it_lacks_and_gets_each_once(create_line):
+    line, body = create_line(6, PRESENCES[:8]), (PaceDeclaration(5), *PRESENCES[:10])
+    line.publish_body(body, PRESENCES)
+    assert [node.find_body(hash_body(body)) for node in line.nodes] == [body] * 6
+    assert line.count_messages(OperationPush) == {(node, node + 1): 2 for node in range(5)}
+    assert len(msgspec.msgpack.encode(line.nodes[0].get_outline(hash_body(body)))) < 100
+
+
+def test_body_passes_a_relay_that_withholds_its_operations(create_line):
+    line, body = create_line(5), PRESENCES[:3]
+    line.network.silent_nodes = {2}
+    line.publish_body(body, PRESENCES)
+    assert [line.nodes[node].find_body(hash_body(body)) for node in (1, 3, 4)] == [body] * 3
+
+
+def test_withheld_body_causes_few_requests(create_line):
+    line, digest = create_line(4), hash_body(PRESENCES[:3])
+    line.send_outline(digest, tuple(derive_operation_id(item, digest) for item in PRESENCES[:3]))
+    assert line.count_messages(BodyRequest).total() == 3 * MAX_REQUEST_COUNT
+    assert not any(node.find_body(digest) for node in line.nodes)
+
+
+@pytest.mark.parametrize(("named", "signed"), [(PRESENCES, PRESENCES), (PRESENCES[:3], PRESENCES[:4])])
+def test_outline_of_an_oversized_or_different_body_gives_none(create_line, named, signed):
+    line, digest = create_line(2, PRESENCES), hash_body(signed)
+    line.send_outline(digest, tuple(derive_operation_id(item, digest) for item in named))
+    assert line.nodes[1].find_body(digest) is None and not line.network.other_effects
+
+
+def test_requests_of_strangers_are_bounded_and_do_not_starve_a_child(create_line):
+    line, body = create_line(40), PRESENCES[:15]
+    line.nodes[0].list_known_operations = lambda: body
+    line.nodes[0].provide_body(1, 0, lambda _: body)
+    request = BodyRequest(line.nodes[0].get_outline(hash_body(body)))
+    for sender in [*range(10, 40)] * 3 + [1]:
+        line.network.schedule_event(0, 0, line.nodes[0].handle_request, sender, request)
+    line.network.scheduler.advance_time(1)
+    counts, operation_bytes = line.count_messages(OperationPush), len(msgspec.msgpack.encode(body[0]))
+    assert counts.pop((0, 1)) == len(body)
+    assert 0 < (counts.total() - 1) * operation_bytes <= STRANGER_COPY_COUNT * BODY_BYTES
