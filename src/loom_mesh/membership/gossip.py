@@ -41,7 +41,7 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 
-REPEAT_EPOCHS = 2  # An author repeats an operation after this many blocks, and it then spreads again.
+DUPLICATE_EPOCHS = 2  # After this many blocks, a second copy of an operation is a repetition and spreads again.
 GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
 # Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
 TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.15, 1.1, 1 / 6
@@ -236,7 +236,7 @@ class OperationGossip:
             return True
         local, operation_id, neighbors = self._local, derive_operation_id(operation), self._broadcast.get_neighbors()
         sender, known = local.state.find_node_id(sender_key), self._forwarded.get(operation_id)
-        if known and local.state.epoch < known.epoch + REPEAT_EPOCHS:
+        if known and local.state.epoch < known.epoch + DUPLICATE_EPOCHS:
             known.holders.add(sender)
             self._waiting.remove_operation(sender_key, operation)
             return True
@@ -284,7 +284,7 @@ class OperationGossip:
         recent = [
             item.operation
             for item in self._forwarded.values()
-            if item.is_pending and epoch < item.epoch + REPEAT_EPOCHS
+            if item.is_pending and epoch < item.epoch + DUPLICATE_EPOCHS
         ]
         if isinstance(operation, Presence):
             return any(isinstance(item, Presence) and item.node_id == operation.node_id for item in recent)
