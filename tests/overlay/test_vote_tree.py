@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.byte_table import ByteTable
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Kind, Profile, Topic
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
@@ -86,3 +87,11 @@ def test_funded_views_use_the_tree_and_later_ones_different_relays(create_tree_s
     ]
     assert frozenset.union(*roots[: VIEWS_PER_ROUND + 1]) == set(tree.root.aggregators)
     assert len(set(roots[VIEWS_PER_ROUND + 1 :])) == 4 and frozenset.union(*roots[VIEWS_PER_ROUND + 1 :]) <= set(relays)
+
+
+@pytest.mark.parametrize("node_count", [64, 300, 512, 4000])
+def test_busiest_role_of_the_byte_table_covers_every_aggregator(create_tree_state, node_count):
+    tree = build_tree(create_tree_state(range(node_count), PUBLIC_NODES))
+    topics = [Topic(Kind.PREPARE, 1, view) for view in range(2)]
+    max_bytes = max(sum(sum(tree.count_topic_bytes(node, topic)) for topic in topics) for node in tree.roles)
+    assert max_bytes <= ByteTable(node_count, body_bytes=0).get_busiest_role().aggregation_bytes < 2 * max_bytes

@@ -14,8 +14,8 @@ UPKEEP_BYTES = 4000  # Attestations, claims, keepalives and a few new paths.
 RETRY_BYTES = 12_000  # The repeated votes, queries, polls and new paths of a slow epoch.
 FAILED_VIEW_COUNT = 2  # They are funded besides the timeout and the default block.
 # The busiest role.
-MAX_CHILD_COUNT = 36  # The contributions that an aggregator receives for one topic.
-MAX_REPORT_COUNT = 6  # Those that it sends.
+MAX_CONTRIBUTION_COUNT = 48  # Received for one topic: from a cell's voters, or two from three copies of eight ranges.
+MAX_REPORT_COUNT = 6  # Sent for it.
 MAX_COPY_COUNT = 4
 
 
@@ -29,8 +29,9 @@ class ByteTable(NamedTuple):
     body_bytes: int
 
     def get_busiest_role(self) -> Role:
-        message_count = min(self.node_count, MAX_CHILD_COUNT) + MAX_REPORT_COUNT
-        return Role(message_count * self._certificate_bytes, MAX_COPY_COUNT)
+        message_count = min(self.node_count, MAX_CONTRIBUTION_COUNT) + MAX_REPORT_COUNT
+        bitmap_bytes = 2 * MAX_REPORT_COUNT * self.node_count // 8  # Each way, a range has at most all voters.
+        return Role(message_count * VOTE_BYTES + bitmap_bytes, MAX_COPY_COUNT)
 
     def list_usual_bytes(self, role: Role) -> dict[str, int]:
         """Return the bytes of an epoch whose first view succeeds, by purpose. Its body is half full."""

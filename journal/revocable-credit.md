@@ -1,0 +1,65 @@
+# Revocable credit on one counter
+
+All figures are simulated on the stand-in, whose cap is 81.4 kB, with one run each unless noted. Other mechanisms changed between the
+steps, so only figures in one row or sentence are comparable.
+
+## Problem
+
+No benchmark of the main job had kept the cap. Three simulated runs of `benchmark-64` with 120 epochs had 0, 2 and 7 overruns, of up to
+122 kB, and a real one of 131 epochs had 84 kB. All those itemized were in epochs of about 60 s with failed views, at public nodes. We had
+expected nodes that lag, as in earlier real runs. The causes were the same for both:
+
+- Only requests could be throttled. Pushes and votes arrived however full a window was.
+- The node's own consensus messages were never refused. One relay sent 19 kB of proposals.
+- A certificate that arrived before its parent was final started no window.
+
+## Decision
+
+[protocol.md](../docs/protocol.md#traffic) has the rules. Credit is a set of accounts that stands until the receiver revokes it, and the
+counter keeps one vote and one notice per active peer. **That bounds honest traffic only up to first contacts and one round trip of
+messages**, for which the last 5% of the cap are left. It is no proof.
+
+| Option | Result |
+|---|---|
+| Cumulative byte credit per edge, as in [the model](lean-overlay.md) | Not built. An aggregator hears 40 to 60 peers in a slow epoch, at 1 kB each. A first-contact allowance of 640 bytes for each is 38 kB, about what they sent without any credit (calculated). One-way edges would also need a grant per epoch |
+| Throttles for requests only | The previous design |
+| Revocable credit for every account | Kept. No byte in a window with room; 2 to 5 kB of notices in a full one |
+
+## Steps
+
+| Change | Before | After |
+|---|---|---|
+| Credit for all accounts, windows from any certificate, one kind of renewal | `uneven-links-with-joiners` 32 and 49: 83 and 88 kB. `home` 2: 89. `home_long_tasks` 200004: 85 | 76 and 70; 70; 78 |
+| The same, on the flat vote tree with three failed views at 64 nodes | 82, 89 and 85 kB in 59, 47 and 72 s | 81, 83 and 85 kB in 78, 62 and 81 s |
+| Downloads outrank uploads; measured traffic replaces the quotas | Those seeds 32 and 49: 81 and 76 kB, 93 and 86% merged | 68 and 65 kB, all merged |
+| A full node keeps 4 kB for its paths | Three failed views, seed 3: 89 kB | 76 kB; six seeds have 67 to 80 |
+| The default block outranks leaders' views; the reserve grows from 21 to 29 kB; uploads leave room for the usual downloads | 128 nodes, 16 healthy epochs: 11.2 s, worst 64 kB | 11.6 s, worst 59 kB |
+
+So credit alone does not help where all aggregators fill together, as [the first budget](traffic-budget.md) had found. It needed the
+smaller fan-in of the vote tree, and above all **less spending before the first view fails.** Every traced overrun had 46 to 58 kB by then,
+much of it the node's own uploads. The timeout and the default block then cost an aggregator 11 to 15 kB.
+
+## What failed
+
+| Design | Result | Replacement |
+|---|---|---|
+| A notice for each change of level | 8 kB of notices in one window | A peer must first have sent 200 bytes in closed accounts, unless its votes must stop |
+| The node's own messages used the bytes that revocations freed | It then sent no keepalive, missed the commit certificate, and lagged into an overrun | A floor under that credit; keepalives need none |
+| A revocation expired after two epochs | The two blocks after a slow one took 5 s | Four epochs |
+| One level for all of consensus | Nodes refused the default block with 10 kB left, and waited 42 s for a renewal: 113 kB, against 67 without any refusal | The account `DECISION`, and the node's own vote above it |
+| A renewal 42 s after the window filled | It funded retries while the default block was under way | The wait starts once the leaders' views have failed, and not while a quorum runs a new round |
+| A renewal only once per usual epoch | With tasks of 180 s, a first epoch took 968 s, and 505 s with the nominal period | The nominal period for a full window |
+| The counter left out a peer's bytes beyond its quota | An honest parent pushed more than that in operations. 512 real processes had windows of 81 to 84 kB, partly uncounted | Twice the quota for neighbors, and a flood begins at twice the quota |
+| Messages were charged only when queued | A slow uplink held 19 kB of uploads and operations while it refused votes | A full window drops that backlog |
+
+## What still exceeds the cap
+
+| Case | Arithmetic |
+|---|---|
+| An attacker that ignores revocations, but stays below a flood | `drain_servers` sent one node 40 to 90 bytes a second. Twice the quota allows each key 320, so one key fills the cap in 250 s. The receiver cannot prevent that |
+| Rounds that keep failing with a quorum | Each costs a public node on home links about 20 kB, and an aggregator 142 bytes per voter and view. Nothing bounds the rounds, and refusing them stalls the mesh |
+| A pause that needs more than one allowance | P5 grants those renewals. `test_pause_of_ten_epochs_needs_no_more_than_one_allowance` asks for more than P5 |
+| A bare quorum | Every full node must go on, so all wait for the renewal: 129 kB in `mixed` 103 |
+| The first epoch of up to 64 public founders that start minutes apart | Each confirms checkpoint 0 with a third of the others, repeatedly: 30 kB of polls and 13 kB of handshakes before any view. That is avoidable, but not by credit |
+
+The server of upgrade records keeps its own timer. A finished run starts no window, so on the counter it would serve an eighth as fast (calculated).
