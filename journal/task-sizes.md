@@ -33,8 +33,9 @@ Simulated with `benchmarks/epoch_time.py`, from epoch 14, one run each. The over
 | 256, 12, 2 | The same | 144 | 14.0 s | 100% |
 | 256, 12, 2 | Attested lateness, with false reports at the start | 141 | 13.0 s | 100% |
 | 128, 6, 4 | Final rules | 169 | 8.6 s | 99.9% |
+| 512, 16, 3; epochs 20 to 50 | Final rules | 184 | 15.8 s | 100% |
 
-Oracles had reached 196 at 512 nodes over 26 epochs, by sizing for the threshold-th signer itself. Over 800 modelled epochs
+The last run merged 2,945 tokens/s, but three of its windows exceeded the cap, by up to 4%. Oracles had reached 196 at 512 nodes over 26 epochs, by sizing for the threshold-th signer itself. Over 800 modelled epochs
 that gave 165 and 42 resets, because slower members lose their private state and cannot replace one that crashes.
 
 The reserve, calculated for 3,000 eras with 5% non-signers and 30% churn an hour. Each cell has the tokens/s, those that
@@ -63,8 +64,8 @@ The best reserve is a tenth of the group, and the optimum is flat. An eighth als
 ## Members that fall behind
 
 A member idled once its backlog exceeded 4 without spare time, and then never measured that its load had ended. It now
-continues up to a backlog of 24 if it kept up within 64 epochs. Real processes, 16 epochs at a sixth of a core: 30 credits in
-the 24 epochs measured afterwards, against 23 to 26 of the others. Members that never keep up still stop, since late results cost operations.
+continues up to a backlog of 24 if it kept up within 64 epochs. Real processes, 16 epochs at a sixth of a core: 27 credits in
+the 24 epochs measured afterwards, against 23 or 24 of the others. Members that never keep up still stop, since late results cost operations.
 
 Even so, 512 real processes put 4 to 6 late proofs into each block. Lagging members now claim a period once they have
 finished it and prove every 24 epochs, and collectors are members that keep up. In 77 simulated epochs of 128 nodes, late
@@ -74,7 +75,7 @@ proofs fell from 40 to 12 and receipts from 208 to 180. The chain held 1% less c
 
 A run waited four attempts for any member without credit, such as a forger: 18 blocks after the demo's 16 epochs. All periods
 now close with the last task, and one attempt suffices if it credits a threshold. Proofs after the end cover the others,
-a task that is still running included. 16 real processes ended after 4 blocks. A pending audit still holds the end.
+a task that is still running included. A demo of 8 nodes and 16 real processes each ended after 4 blocks. A pending audit still holds the end.
 
 ## Eight trusted nodes
 
@@ -94,5 +95,6 @@ Without a network, 1,550 epochs of 25 sequences at 16 kB and depth 2 reach 0.962
 - Where the floor or `mesh.task_seconds` exceeds the network's time, nothing paces the mesh to the duration. It runs at its
   slowest group's deciding member, and the reserve falls behind slowly.
 - A member as fast as the pace earns with a constant lag after a spike, but signs again only in the next era.
+- At 512 nodes, training is the critical path for 11 of 16 s, so the network alone might allow shorter epochs.
 - The duration needs 14 blocks to double, and a successor starts from the first guess again.
 - Dealing members to groups by speed gains 2 to 3% (calculated), and is not built.

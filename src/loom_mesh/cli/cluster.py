@@ -116,7 +116,6 @@ def _format_summary(report: dict[str, Any]) -> str:
     templates = [
         "Epochs    {finalized_epoch_count} on {node_count} nodes; median {median_epoch_seconds} s, "
         "slowest {max_epoch_seconds} s, roofline {roofline_epoch_seconds} s",
-        "Tokens    {merged_tokens_per_second} merged per second, roofline {roofline_tokens_per_second}",
         "Traffic   worst node and epoch {max_traffic_fraction:.2%} of the model size ({traffic_source} counters)",
         "Replay    {replayed_update_count} updates bit-exact, {invalid_merged_count} invalid",
         "Progress  {has_progress}; merged share of the updates {merged_update_share}",
@@ -124,6 +123,8 @@ def _format_summary(report: dict[str, Any]) -> str:
         "{hostile_banned_count} hostile and {honest_banned_count} honest banned",
     ]
     lines = [template.format_map(report) for template in templates]
+    rate, roofline = report["merged_tokens_per_second"] or 0, report["roofline_tokens_per_second"]
+    lines.insert(1, f"Tokens    {rate:,.0f} merged per second" + (f", roofline {roofline:,.0f}" if roofline else ""))
     if losses := report["validation_losses"]:
         initial_loss, bigram_loss = report["initial_validation_loss"], report["bigram_loss"]
         lines.insert(1, f"Loss      {initial_loss:.3f} -> {losses[-1]:.3f} (bigram baseline {bigram_loss:.3f})")
