@@ -97,6 +97,18 @@ def test_flood_of_valid_operations_is_bounded_and_displaces_no_other_kind():
     assert len(list_forwarded(core, Presence)) < len(flood) and list_forwarded(core, Equivocation)
 
 
+def test_authors_own_copy_climbs_although_a_source_has_passed_the_operation_down():
+    simulation = start_mesh(training_seconds=60)
+    leaf, parent = find_leaf(simulation)
+    neighbors = get_core(simulation, leaf).consensus.broadcast.get_neighbors()
+    author = min(set(range(16)) - {leaf, *neighbors.sources, *neighbors.subscribers})
+    presence = create_presence(simulation, author, prepared_epoch=7)
+    for sender in (parent, author):
+        deliver_operations(simulation, sender, leaf, [presence])
+    simulation.advance_time(15)
+    assert all(presence in list_forwarded(get_core(simulation, node), Presence) for node in range(16) if node != parent)
+
+
 @pytest.mark.parametrize(("node_count", "body_bytes"), [(512, 1400), (4000, 2900)])
 def test_authors_of_routine_operations_converge_on_their_share_of_a_body(node_count, body_bytes):
     rate, generator, shares = RoutineRate(body_bytes), random.Random(0), []

@@ -53,6 +53,7 @@ MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_OMISSION_COUNT = 3  # A parent is replaced once other sources have supplied this many more operations than it.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about one announcement per epoch.
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
+MAX_SPREAD_EPOCHS = 0.5  # Bounds the time for which a leader holds an operation before it names it.
 SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
 
 
@@ -142,7 +143,8 @@ class OperationGossip:
 
     def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
         """Voters would have to request an operation that has not spread yet, which only the quorum's are worth."""
-        max_time, pool = self._outbox.time() - self._get_announcement_age(False), OperationPool()
+        min_age = min(self._get_announcement_age(False), MAX_SPREAD_EPOCHS * self._local.timing.epoch_seconds)
+        max_time, pool = self._outbox.time() - min_age, OperationPool()
         for sender_key, operation in self._waiting.iterate_operations():
             if isinstance(operation, QuorumOperation):
                 pool.add_operation(sender_key, operation)
@@ -188,12 +190,13 @@ class OperationGossip:
 
     def handle_request(self, sender: int, request: OperationRequest) -> None:
         for item in filter(None, map(self._forwarded.get, request.operation_ids)):
-            is_allowed = item.is_climbing or self._uploaded_bytes < UPLOAD_FACTOR * self._get_planned_upload_bytes()
-            if is_allowed and sender in item.informed and sender not in item.holders:
+            if (item.is_climbing or self._has_upload_room()) and sender in item.informed and sender not in item.holders:
                 self._push_operation(item, [sender])
 
-    def _get_planned_upload_bytes(self) -> int:
-        return self._broadcast.get_neighbors().fan_out * self._local.plan.body_bytes
+    def _has_upload_room(self) -> bool:
+        return (
+            self._uploaded_bytes < UPLOAD_FACTOR * self._broadcast.get_neighbors().fan_out * self._local.plan.body_bytes
+        )
 
     def _compute_climbing_quota(self) -> float:
         neighbors, local = self._broadcast.get_neighbors(), self._local
@@ -234,52 +237,62 @@ class OperationGossip:
         """Return False if `operation` has to wait."""
         if sender_key in self._forgers:
             return True
-        local, operation_id, neighbors = self._local, derive_operation_id(operation), self._broadcast.get_neighbors()
-        sender, known = local.state.find_node_id(sender_key), self._forwarded.get(operation_id)
+        local, known = self._local, self._forwarded.get(derive_operation_id(operation))
+        sender = local.state.find_node_id(sender_key)
         if known and local.state.epoch < known.epoch + DUPLICATE_EPOCHS:
-            known.holders.add(sender)
-            self._waiting.remove_operation(sender_key, operation)
-            return True
-        is_climbing, quotas = not self._is_above(sender), [(self._quota, TOTAL_QUOTA * local.plan.body_bytes)]
-        if is_climbing:
-            quotas.append((self._climbing_quota, self._compute_climbing_quota() * local.plan.body_bytes))
-        operation_class = _classify_operation(self._get_pending_state(), operation)
-        if not all(quota.has_room(operation_class, limit) for quota, limit in quotas):
-            return False
-        self._get_editor()
-        failure_count = self._scheme.failure_count
-        if self._has_recent_version(operation):
-            self._waiting.remove_operation(sender_key, operation)
-            return True
-        if not (known.is_pending if known else self._apply_operation(sender_key, operation)):
-            if self._scheme.failure_count > failure_count and sender != local.node_id:
+            self._record_duplicate(known, sender)
+        elif not self._has_recent_version(operation):
+            operation_class, quotas = (
+                _classify_operation(self._get_pending_state(), operation),
+                self._list_quotas(sender),
+            )
+            if not all(quota.has_room(operation_class, share * local.plan.body_bytes) for quota, share in quotas):
+                return False
+            self._get_editor()
+            failure_count = self._scheme.failure_count
+            if known.is_pending if known else self._apply_operation(sender_key, operation):
+                byte_count = len(msgspec.msgpack.encode(operation))
+                for quota, _ in quotas:
+                    quota.add_bytes(operation_class, byte_count)
+                self._routine_bytes += byte_count * is_routine(local.state, operation)
+                self._spread_operation(operation, sender, operation_class == SUSPECT_CLASS and sender == local.node_id)
+            elif self._scheme.failure_count > failure_count and sender != local.node_id:
                 self._forgers.add(sender_key)
                 self._waiting.remove_sender(sender_key)
-                return True
-            return False
-        byte_count = len(msgspec.msgpack.encode(operation))
-        for quota, _ in quotas:
-            quota.add_bytes(operation_class, byte_count)
-        self._routine_bytes += byte_count * is_routine(local.state, operation)
+            else:
+                return False
         self._waiting.remove_operation(sender_key, operation)
-        holders: set[int | None] = {sender, *(node for node, ids in self._offers.items() if operation_id in ids)}
-        item = self._forwarded[operation_id] = _Forwarded(
-            operation, local.state.epoch, self._outbox.time(), is_climbing, holders
-        )
-        if is_climbing:
-            is_own_suspect = operation_class == SUSPECT_CLASS and sender == local.node_id
-            self._push_operation(item, neighbors.parents, is_own_suspect)
-        has_room = self._uploaded_bytes < UPLOAD_FACTOR * self._get_planned_upload_bytes()
-        self._push_operation(item, neighbors.children if has_room else ())
-        self._schedule_announcements()
-        if sender is not None and not is_climbing:
-            self._record_delivery(sender, operation_id in self._request_deadlines)
         return True
+
+    def _list_quotas(self, sender: int | None) -> list[tuple[_Quota, float]]:
+        climbing = [] if self._is_above(sender) else [(self._climbing_quota, self._compute_climbing_quota())]
+        return [(self._quota, TOTAL_QUOTA), *climbing]
+
+    def _record_duplicate(self, item: _Forwarded, sender: int | None) -> None:
+        """A hostile source could pass an operation only downward, so that its author's own copy would not climb."""
+        item.holders.add(sender)
+        if not (item.is_climbing or self._is_above(sender) or sender in self._broadcast.get_neighbors().subscribers):
+            item.is_climbing = True
+            self._schedule_announcements([True])
+
+    def _spread_operation(self, operation: Operation, sender: int | None, is_urgent: bool) -> None:
+        operation_id, neighbors = derive_operation_id(operation), self._broadcast.get_neighbors()
+        holders: set[int | None] = {sender, *(node for node, ids in self._offers.items() if operation_id in ids)}
+        item = _Forwarded(operation, self._local.state.epoch, self._outbox.time(), not self._is_above(sender), holders)
+        self._forwarded[operation_id] = item
+        if item.is_climbing:
+            self._push_operation(item, neighbors.parents, is_urgent)
+        elif sender is not None:
+            self._record_delivery(sender, operation_id in self._request_deadlines)
+        if self._has_upload_room():
+            self._push_operation(item, neighbors.children)
+        self._schedule_announcements()
 
     def _has_recent_version(self, operation: Operation) -> bool:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
         if not isinstance(operation, Presence | Receipt):
             return False
+        self._get_editor()
         epoch, subject = self._local.state.epoch, get_subject(operation)
         recent = [
             item.operation
@@ -321,10 +334,8 @@ class OperationGossip:
             self._timers.schedule(is_upward, max(batch_seconds, self._get_announcement_age(is_upward)), send)
 
     def _send_announcements(self, is_upward: bool) -> None:
-        neighbors, max_time = (
-            self._broadcast.get_neighbors(),
-            self._outbox.time() - AGE_TOLERANCE * self._get_announcement_age(is_upward),
-        )
+        neighbors = self._broadcast.get_neighbors()
+        max_time = self._outbox.time() - AGE_TOLERANCE * self._get_announcement_age(is_upward)
         node_ids = neighbors.sources if is_upward else (*neighbors.subscribers, *neighbors.substitutes)
         items = {key: item for key, item in self._forwarded.items() if item.is_climbing or not is_upward}
         if any(item.time > max_time for item in items.values()):

@@ -64,11 +64,18 @@ class _NamedBody:
 
 
 class BodyTransfer:
-    def __init__(self, outbox: Outbox, local: LocalState, get_neighbors: Callable[[], Neighbors]) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        get_neighbors: Callable[[], Neighbors],
+        on_withheld: Callable[[int], None],
+    ) -> None:
+        """`on_withheld` receives a peer that did not supply a body which another one then did."""
+        self._on_withheld = on_withheld
         self._outbox, self._local, self._get_neighbors, self._timers = outbox, local, get_neighbors, Timers(outbox)
         self._bodies: dict[tuple[int, bytes, Outline], _NamedBody] = {}
         self._failed_holders: set[int] = set()  # They have left the latest request to them unanswered.
-        self.on_withheld: Callable[[int], None] = lambda node_id: None  # Another peer has supplied what it did not.
         self.list_known_operations: Callable[[], Iterable[Operation]] = tuple
 
     def handle_finalization(self, local: LocalState) -> None:
@@ -112,11 +119,12 @@ class BodyTransfer:
             self._timers.schedule(key, self._local.timing.hop_seconds, request)
 
     def handle_operation(self, operation: Operation) -> bool:
-        """Return whether a body names `operation`. It need not be valid, since a block skips invalid ones."""
+        """Return whether an open body names `operation`. It need not be valid, since a block skips invalid ones."""
         for named in self._bodies.values():
             if self._insert_operation(named, operation):
                 self._complete_body(named)
-        return any(derive_operation_id(operation, item.digest) in item.outline for item in self._bodies.values())
+        open_bodies = (item for item in self._bodies.values() if item.epoch > self._local.state.epoch)
+        return any(derive_operation_id(operation, item.digest) in item.outline for item in open_bodies)
 
     def handle_request(self, sender: int, request: BodyRequest) -> None:
         for operation_id in request.operation_ids:
@@ -161,7 +169,7 @@ class BodyTransfer:
         if hash_body(body) == named.digest and len(msgspec.msgpack.encode(body)) <= self._local.plan.body_bytes:
             named.body = body
             if named.failed_holder is not None:
-                self.on_withheld(named.failed_holder)
+                self._on_withheld(named.failed_holder)
             self._outbox.emit(BodyCompleted(named.epoch, body))
 
     def _send_operation(self, named: _NamedBody, operation_id: bytes, node_id: int) -> None:
@@ -192,8 +200,9 @@ class BodyTransfer:
         receivers = [node for node in holders if node not in asked][: MAX_RETRY_RECEIVER_COUNT if attempt % 2 else 1]
         if not attempt and sender is not None and sender not in neighbors.sources:
             receivers = [sender]  # The outline is climbing, so no source holds more.
-        request = BodyRequest(tuple(named.missing_ids)[:MAX_OPERATION_ID_COUNT])
-        self._outbox.send_message(receivers or holders, request, TrafficAccount.CONSENSUS)
+        for start in range(0, len(named.missing_ids), MAX_OPERATION_ID_COUNT):
+            request = BodyRequest(tuple(named.missing_ids)[start : start + MAX_OPERATION_ID_COUNT])
+            self._outbox.send_message(receivers or holders, request, TrafficAccount.CONSENSUS)
         seconds = REQUEST_TIMEOUT_HOPS * timing.hop_seconds
         seconds += self._estimate_upload_seconds() * len(named.missing_ids) / len(named.outline)
         retry = functools.partial(self._send_request, named, sender, attempt + 1, receivers)

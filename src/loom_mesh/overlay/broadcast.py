@@ -109,8 +109,7 @@ class Broadcast:
         self._has_proven_source = False  # One has delivered in the previous epoch.
         self._origin_epoch = -math.inf  # Of the latest certificate that this node has created.
         self.sources: list[int] = []
-        self.bodies = BodyTransfer(outbox, local, self.get_neighbors)
-        self.bodies.on_withheld = self._demote_parent
+        self.bodies = BodyTransfer(outbox, local, self.get_neighbors, self._demote_parent)
 
     def get_neighbors(self) -> Neighbors:
         substitutes, subscribers = self._list_extra_receivers(), list(self._subscribers)
