@@ -182,9 +182,10 @@ def test_node_that_is_killed_on_a_full_disk_keeps_the_credit_of_its_last_tasks(m
     assert simulation.run_to_epoch(10)
     core = (owner := simulation.hosts[-1]).process.core
     # On a full disk, it finalizes no block, and so finishes only the tasks that it already has.
-    assert simulation.run_until(lambda: max(core.membership.results) < core.tip.state.assignments[-1].epoch)
-    owner.disk.is_full = True
-    assert simulation.run_to_epoch(14)
+    owner.job_duration_factor = 8  # Its task then outlasts the finalization of its base.
+    assert simulation.run_until(lambda: core.services.trainer.is_training(core.tip.state.assignments[-1].epoch))
+    owner.disk.is_full, owner.job_duration_factor = True, 1
+    assert simulation.run_to_epoch(core.tip.state.epoch + 4)
     archive = owner.process.core.archive
     (task_count,) = crash_hosts(simulation, [owner])
     assert max(archive.read_value("membership_log", machine.MembershipLog).results) < task_count
