@@ -71,7 +71,8 @@ class VoteRecorder:
 
     def measure_epoch(self, epoch):
         chain = self.simulation.monitor.chain
-        topic, quorum = chain[epoch].entry.certificate.topic, compute_quorum(len(chain[epoch - 1].state.registry))
+        start_time, _, parent = chain.get(epoch - 1) or (0, None, self.simulation.rules.create_initial_state())
+        topic, quorum = chain[epoch].entry.certificate.topic, compute_quorum(len(parent.registry))
         windows = [item for item in self.windows[epoch] if item.window.epoch_count == 1]
         vote_bytes = [
             sum_bytes(item.sent_bytes_by_type, VOTE_LABELS)
@@ -79,7 +80,7 @@ class VoteRecorder:
             for item in windows
         ] or [0]
         charged_bytes = [item.window.charged_bytes for item in windows] or [0]
-        row = {"view": topic.index, "seconds": chain[epoch].time - chain[epoch - 1].time}
+        row = {"view": topic.index, "seconds": chain[epoch].time - start_time}
         row["prepare_up"], row["prepare_down"] = self.measure_phase(replace(topic, kind=Kind.PREPARE), quorum)
         row["commit_up"], row["commit_down"] = self.measure_phase(topic, quorum)
         return row | {

@@ -1,4 +1,5 @@
 import functools
+import math
 import random
 from collections import Counter
 from types import SimpleNamespace
@@ -7,7 +8,7 @@ import pytest
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
 from loom_mesh.chain.reachability import can_connect
-from loom_mesh.chain.records import Aggregate, Kind, Topic
+from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.vote_tree import VoteTree
 from loom_mesh.network.messages import Contribution
@@ -53,6 +54,7 @@ class VoteMesh:
         local = self.network.create_local_state(
             node_id,
             state=self.state,
+            plan=SimpleNamespace(nominal_epoch_seconds=42),
             verifier=SimpleNamespace(verify_vote=self._verify_vote),
             key=SimpleNamespace(scheme=SimpleNamespace(combine_signatures=max)),
             sign_vote=lambda *arguments: VALID_SIGNATURE,
@@ -247,3 +249,29 @@ def test_report_with_a_signer_of_another_cell_is_refused(create_mesh):
     assert len(cell.span) > len(cell.voters)
     mesh.deliver_contribution(cell.aggregators[0], mesh.roots[0], Contribution(TOPIC, bytes(32), 1, 0, aggregate))
     assert mesh.aggregations[mesh.roots[0]].count_votes() == 0
+
+
+def test_cell_reports_its_share_at_once_and_combines_later_votes(create_mesh):
+    mesh = create_mesh(128)
+    cell = max(mesh.vote_tree.levels[1], key=lambda item: len(item.voters))
+    share = math.ceil(len(cell.voters) * mesh.quorum / 128)
+
+    def list_reported_counts():
+        edge = cell.aggregators[0], mesh.roots[0]
+        reports = [item for *nodes, item in mesh.network.sent_messages if tuple(nodes) == edge]
+        return [decode_mask(item.aggregate.signers).bit_count() for item in reports]
+
+    mesh.cast_votes(cell.voters[:share], 0.1)
+    assert list_reported_counts() == [share]
+    mesh.cast_votes(cell.voters[share:], 2, spread_seconds=0.5)
+    assert list_reported_counts() == [share, len(cell.voters)]
+
+
+def test_aggregators_that_sign_nothing_are_bypassed_after_a_late_commit(create_mesh):
+    mesh = create_mesh(128)
+    cell, routes = mesh.vote_tree.cells[51], mesh.routes[51]
+    signers = build_mask(set(mesh.nodes) - set(cell.list_set(0)))
+    routes.record_certificate(Certificate(TOPIC, bytes(32), Aggregate(encode_mask(signers), VALID_SIGNATURE)))
+    assert routes.select_route(mesh.tree, cell, [51]).copy_count == cell.copy_count
+    routes.record_late_commit()
+    assert routes.select_route(mesh.tree, cell, [51]).copy_count == cell.copy_count + 2

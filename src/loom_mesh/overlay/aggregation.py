@@ -5,6 +5,7 @@ Signatures are only pushed upwards. A range reports once it holds its share of t
 
 import functools
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from dataclasses import dataclass, field
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.records import Aggregate, Certificate
 from loom_mesh.chain.vote_tree import VoteRange
+from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Acknowledgement, Contribution
@@ -23,12 +25,10 @@ from loom_mesh.overlay.route_selector import RouteSelector
 from loom_mesh.overlay.timers import Timers
 
 MAX_DIGESTS_PER_SENDER = 3
-MAX_REPORT_COUNT = 4  # Per range. Later signatures wait for the next retry.
-MAX_VERIFICATION_COUNT = 3 * MAX_REPORT_COUNT  # Per sender, range and epoch duration.
-CELL_MARGIN = 0.15  # A cell reports at once with this fraction of its other voters, which makes up for lost cells.
-DEBOUNCE_HOPS = 2.0  # Any other count waits this long for further signatures, and longer after each report.
-DEBOUNCE_GROWTH = 2.0
-NEAR_SHARE, NEAR_SPREAD_SHARE = 2 / 3, 0.3  # Below its share, a range also waits for the spread, or near it for a part.
+MAX_VERIFICATION_COUNT = 12  # Per sender, range and epoch duration.
+DEBOUNCE_HOPS = 1.5  # A count other than the share waits this long for further signatures, longer after each report.
+DEBOUNCE_BACKOFF = Backoff()
+NEAR_SHARE = 0.8  # Below this fraction of its share, a range also waits for the spread.
 HEARTBEAT_HOPS_PER_LEVEL = 3
 RETRY_GROWTH = 1.5
 MIN_RETRIED_SHARE = 1 / 3  # Of a range.
@@ -76,7 +76,7 @@ class Aggregation:
         self._digest_counts: Counter[tuple[int, int, int]] = Counter()
         self._senders: dict[tuple[int, int], ContributionSender] = {}  # By level and index.
         self._has_retries, self._is_persistent = bool(on_certificate), is_persistent
-        self._has_voted = self._is_complete = False
+        self._vote_time, self._is_complete = math.inf, False
         self._start_time = outbox.time()
         self._unacknowledged: dict[tuple[int, int, int], int] = {}  # The signer count, by sender, level and index.
         self._report_counts: Counter[VoteRange] = Counter()
@@ -93,7 +93,7 @@ class Aggregation:
 
     def cast_vote(self, digest: bytes) -> None:
         node_id = self._local.node_id
-        if self._timers.is_closed or self._has_voted or node_id not in self._vote_tree.indices:
+        if self._timers.is_closed or self._vote_time < math.inf or node_id not in self._vote_tree.indices:
             return
         index, signature = self._vote_tree.indices[node_id], self._local.sign_vote(self._topic, digest)
         vote, cell = (
@@ -101,7 +101,7 @@ class Aggregation:
             self._vote_tree.cells[node_id],
         )
         sender = self._senders[0, index] = self._create_sender(cell, [node_id], lambda: (vote, 1))
-        self._has_voted = True
+        self._vote_time = self._outbox.time()
         self._start_retries(sender, cell, is_vote=True)
         self._send_latest(sender)
         self._start_report_retries()
@@ -206,15 +206,12 @@ class Aggregation:
     def _handle_improvement(self, vote_range: VoteRange, digest: bytes) -> None:
         pool = self._pools[vote_range][digest]
         if vote_range.parent:
-            if self._has_voted or pool.signer_count >= MIN_RETRIED_SHARE * len(vote_range.voters):
+            if self._vote_time < math.inf or pool.signer_count >= MIN_RETRIED_SHARE * len(vote_range.voters):
                 self._start_report_retries()
             else:  # A few early voters must not make every aggregator repeat its report to all others.
                 self._timers.schedule("retries", self._local.timing.epoch_seconds, self._start_report_retries)
-            # The votes of later views arrive over a longer time, and those views must be cheap.
-            has_share = pool.signer_count >= self._compute_share(vote_range)
-            if self._report_counts[vote_range] < (1 + 2 * has_share if self._topic.index else MAX_REPORT_COUNT):
-                report = functools.partial(self._report_range, vote_range)
-                self._timers.schedule(vote_range, self._compute_report_delay(vote_range, pool), report)
+            report = functools.partial(self._report_range, vote_range)
+            self._timers.schedule(vote_range, self._compute_report_delay(vote_range, pool), report)
         elif self._on_certificate and pool.signer_count >= self._threshold:
             self._is_complete = True
             self.close()
@@ -229,15 +226,18 @@ class Aggregation:
 
     def _compute_report_delay(self, vote_range: VoteRange, pool: _Pool) -> float:
         share, hop_seconds = self._compute_share(vote_range), self._local.timing.hop_seconds
-        target = share + CELL_MARGIN * (vote_range.level == 1) * (vote_range.expected_count - share)
-        if pool.reported_signer_count < share <= target <= pool.signer_count:
+        if pool.reported_signer_count < share <= pool.signer_count:
             return 0
         if not self._on_certificate:
-            return self._spread_seconds + HEARTBEAT_HOPS_PER_LEVEL * vote_range.level * hop_seconds
-        delay = DEBOUNCE_HOPS * hop_seconds * DEBOUNCE_GROWTH ** self._report_counts[vote_range]
-        if pool.signer_count >= share:
-            return delay
-        return delay + self._spread_seconds * (NEAR_SPREAD_SHARE if pool.signer_count >= NEAR_SHARE * share else 1)
+            # The deadlines of all levels start at the commit certificate, so that their waits do not add up.
+            level_seconds, now = HEARTBEAT_HOPS_PER_LEVEL * hop_seconds, self._outbox.time()
+            return max(
+                level_seconds, min(now, self._vote_time) + self._spread_seconds + vote_range.level * level_seconds - now
+            )
+        delay = DEBOUNCE_BACKOFF.compute_delay(
+            DEBOUNCE_HOPS * hop_seconds, self._report_counts[vote_range], self._overdue_seconds
+        )
+        return delay + self._spread_seconds * (pool.signer_count < NEAR_SHARE * share)
 
     def _select_pool(self, vote_range: VoteRange) -> tuple[bytes, _Pool]:
         return max(self._pools[vote_range].items(), key=lambda item: item[1].signer_count)
@@ -296,9 +296,12 @@ class Aggregation:
         seconds = self._overdue_seconds
         factor = LOWER_RETRY_DELAY if parent.parent else TOP_RETRY_DELAY if parent.children else FLAT_RETRY_DELAY
         yield self._spread_seconds + factor * seconds
+        max_seconds = self._local.timing.epoch_seconds
+        if parent.children:  # One node can report several ranges, and a pause renews its window only once per period.
+            max_seconds = max(max_seconds, self._local.plan.nominal_epoch_seconds / 2)
         while True:
             yield seconds
-            seconds = max(seconds, min(RETRY_GROWTH * seconds, self._local.timing.epoch_seconds))
+            seconds = max(seconds, min(RETRY_GROWTH * seconds, max_seconds))
 
     def _send_contribution(self, contribution: Contribution, aggregators: Sequence[int]) -> None:
         aggregators = list(dict.fromkeys((*aggregators, *self._routes.list_substitutes())))

@@ -7,12 +7,13 @@ acknowledge too, so later retries slowly add further candidates (escalation).
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Iterator, MutableSet, Sequence
+from collections.abc import Callable, Iterator, MutableSet, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.records import Kind
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.network.interface import Clock
 from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.timers import Timers
@@ -30,12 +31,14 @@ class Route(NamedTuple):
     candidates: Sequence[int]
     copy_count: int  # The first ones get each contribution at once.
     max_failover_count: int = 0  # Failover adds no later candidate. It is 0 for relays, which only escalate.
+    suspects: Set[int] = frozenset()  # Candidates that have signed no recent certificate.
 
 
-def extend_route(route: Route, silent_nodes: MutableSet[int]) -> Route:
-    """Add candidates until `MIN_ACKNOWLEDGEMENT_COUNT` receivers are not known to be silent."""
+def extend_route(route: Route, silent_nodes: Set[int]) -> Route:
+    """Add candidates until `MIN_ACKNOWLEDGEMENT_COUNT` receivers are neither silent nor suspects."""
     count, max_count = route.copy_count, min(route.max_failover_count, len(route.candidates))
-    while count < max_count and len(set(route.candidates[:count]) - silent_nodes) < MIN_ACKNOWLEDGEMENT_COUNT:
+    excluded = silent_nodes | route.suspects
+    while count < max_count and len(set(route.candidates[:count]) - excluded) < MIN_ACKNOWLEDGEMENT_COUNT:
         count += 1
     return route._replace(copy_count=count)
 
@@ -100,7 +103,12 @@ class ContributionSender:
 
     def _list_receivers(self) -> Sequence[int]:
         self._route = extend_route(self._route, self._silent_nodes)
-        return self._route.candidates[: self._route.copy_count]
+        receivers = self._route.candidates[: self._route.copy_count]
+        return [node for node in receivers if not self._is_probably_down(node)] or receivers
+
+    def _is_probably_down(self, node_id: int) -> bool:
+        """The only running public node reports many ranges, and could spend its whole window on such receivers."""
+        return node_id in self._route.suspects and (node_id in self._silent_nodes or self._view >= VIEWS_PER_ROUND)
 
     def _check_receivers(self, signer_count: int, reply_seconds: float) -> None:
         """A receiver is asked once before it counts as silent, so that one lost datagram opens no path."""
@@ -132,6 +140,8 @@ class ContributionSender:
         if attempt % ACKNOWLEDGEMENT_ATTEMPT_COUNT == 0:
             self._acknowledged_signer_counts.clear()
         aggregators = self._route.candidates[: self._count_aggregators(attempt)]
+        if self._acknowledged_signer_counts and attempt % ATTEMPTS_PER_ADDED_AGGREGATOR:
+            aggregators = [node for node in aggregators if not self._is_probably_down(node)]
         self._send_retry(aggregators, RETRY_COPY_COUNT if self._send_numbers else self._route.copy_count)
 
     def _count_aggregators(self, attempt: int) -> int:
@@ -139,9 +149,10 @@ class ContributionSender:
         acknowledgement_count = len(self._acknowledged_signer_counts)
         if acknowledgement_count < MIN_ACKNOWLEDGEMENT_COUNT:
             return count
-        # The aggregators of view 0 last for many epochs, so hostile ones must not be able to fail it.
-        is_covered = self._view > 0 and acknowledgement_count >= MIN_AGGREGATOR_COUNT
-        first_count = self._route.copy_count + 1 if self._route.max_failover_count else MIN_AGGREGATOR_COUNT
+        has_standbys = self._route.max_failover_count > 0
+        # Those routes, and the relays of view 0, last for many epochs. Hostile nodes must not be able to fail them.
+        is_covered = self._view > 0 and not has_standbys and acknowledgement_count >= MIN_AGGREGATOR_COUNT
+        first_count = self._route.copy_count + 1 if has_standbys else MIN_AGGREGATOR_COUNT
         return min(count, first_count + (attempt - 1) // ATTEMPTS_PER_UNNEEDED_AGGREGATOR[is_covered])
 
     def _send_retry(self, aggregators: Sequence[int], max_count: int) -> None:
@@ -149,7 +160,9 @@ class ContributionSender:
             contribution, signer_count = self._get_contribution()
             needs_acknowledgement = self._is_persistent or self._route.max_failover_count > 0
             receivers = [node for node in aggregators if self._acknowledged_signer_counts[node] < signer_count]
-            receivers = sorted(receivers, key=self._send_numbers.__getitem__)[:max_count]
+            receivers.sort(key=self._send_numbers.__getitem__)
+            # Few candidates may be running, so suspects get only one copy while another receiver is left.
+            receivers = [*receivers[:1], *sorted(receivers[1:], key=self._route.suspects.__contains__)][:max_count]
             self._send_numbers |= Counter(dict.fromkeys(receivers, max(self._send_numbers.values(), default=0) + 1))
             self._unanswered_counts.update(receivers if needs_acknowledgement else ())
             self._send(replace(contribution, needs_acknowledgement=needs_acknowledgement), receivers)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange
 from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT, Route, extend_route
@@ -35,44 +36,58 @@ class RouteSelector:
     def record_late_commit(self) -> None:
         self._late_epoch = self.state.epoch
 
-    def is_recent_signer(self, node_id: int) -> bool:
-        """The others are down, behind, slow or hostile."""
-        return any(has_member(bitmap, registry, node_id) for bitmap, registry in self._signers)
+    def is_recent_signer(self, node_id: int, view: int = 0) -> bool:
+        """The others are down, behind, slow or hostile. After a failed round, only the latest certificate counts."""
+        signers = list(self._signers)[-1 if view >= VIEWS_PER_ROUND else 0 :]
+        return any(has_member(bitmap, registry, node_id) for bitmap, registry in signers)
 
     def select_route(self, tree: AggregationTree, parent: VoteRange, signers: Sequence[int]) -> Route:
         """Return where this node sends a contribution of `signers` to `parent`."""
-        if tree.vote_tree.is_flat:
-            return self._select_flat_route(tree)
-        state, candidates, miss_count = self.state, tree.list_candidates(parent), 0
         if tree.has_only_relays:
-            return Route(candidates, parent.copy_count)
-        if tree.topic.kind == Kind.HEARTBEAT:
-            miss_count = statistics.median_low(state.missed_heartbeats.get(node, 0) for node in signers)
-            if miss_count:
-                self._miss_epochs[parent.level] = state.epoch
-            age = state.epoch - state.attendance_epoch  # Heartbeats without a quorum count no miss.
-            miss_count = max(
-                miss_count, (age > LATE_ATTENDANCE_EPOCHS) + (age > MAX_ATTENDANCE_AGE_EPOCHS and not parent.parent)
-            )
-        has_missed = (
-            miss_count > 0 or state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
+            return self._select_relay_route(tree, parent)
+        candidates, fixed_count = tree.list_candidates(parent), len(parent.aggregators)
+        miss_count = self._count_misses(parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
+        has_missed = self.state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
+        has_standby = (
+            miss_count > 0 or has_missed or tree.vote_tree.is_degraded or (self._is_late() and not parent.parent)
         )
-        has_standby = has_missed or tree.vote_tree.is_degraded or (self._is_late() and not parent.parent)
-        copy_count = parent.copy_count + has_standby
-        fixed_count = len(parent.aggregators)
+        copy_count, aggregators, relays = (
+            parent.copy_count + has_standby,
+            candidates[:fixed_count],
+            candidates[fixed_count:],
+        )
         if miss_count >= DRAWN_MISS_COUNT:  # The standbys last as long as the aggregators, so they may be hostile too.
-            nodes = list(dict.fromkeys((*candidates[:copy_count], *candidates[fixed_count:][:DRAWN_COPY_COUNT])))
+            nodes = list(dict.fromkeys((*candidates[:copy_count], *relays[:DRAWN_COPY_COUNT])))
             return Route(nodes, len(nodes))
-        return extend_route(Route(candidates, copy_count, fixed_count + 1), self.silent_nodes)
+        route, view = Route(candidates, copy_count, fixed_count + DRAWN_COPY_COUNT), tree.topic.index
+        is_cut_off = view >= VIEWS_PER_ROUND and self.silent_nodes.issuperset(candidates[: parent.copy_count])
+        if self._signers and (self._is_late() or tree.vote_tree.is_degraded or is_cut_off):
+            suspects = self._select_suspects(candidates, view)  # Certificates then hold most of the nodes that vote.
+            route = route._replace(
+                candidates=aggregators + sorted(relays, key=suspects.__contains__), suspects=suspects
+            )
+        return extend_route(route, self.silent_nodes)
 
-    def _select_flat_route(self, tree: AggregationTree) -> Route:
-        candidates = tree.list_candidates(tree.vote_tree.root)
-        first_nodes = sorted(candidates[:USUAL_AGGREGATOR_COUNT], key=lambda node: not self.is_recent_signer(node))
-        is_redundant = self._is_late() and not tree.topic.index
+    def _select_suspects(self, nodes: Sequence[int], view: int) -> set[int]:
+        return {node for node in nodes if not self.is_recent_signer(node, view)}
+
+    def _count_misses(self, parent: VoteRange, signers: Sequence[int]) -> int:
+        """Return the usual miss count of `signers`. Heartbeats without a quorum count none, so their delay does."""
+        if miss_count := statistics.median_low(self.state.missed_heartbeats.get(node, 0) for node in signers):
+            self._miss_epochs[parent.level] = self.state.epoch
+        is_attendance_late = self.state.epoch - self.state.attendance_epoch > LATE_ATTENDANCE_EPOCHS
+        return max(miss_count, is_attendance_late + (self._is_attendance_overdue() and not parent.parent))
+
+    def _select_relay_route(self, tree: AggregationTree, parent: VoteRange) -> Route:
+        candidates, view = tree.list_candidates(parent), tree.topic.index
+        sorted_count = len(candidates) if view >= VIEWS_PER_ROUND else USUAL_AGGREGATOR_COUNT
+        suspects = self._select_suspects(candidates[:sorted_count], view)
+        candidates = sorted(candidates[:sorted_count], key=suspects.__contains__) + candidates[sorted_count:]
+        is_redundant = self._is_late() and not view
         if tree.topic.kind == Kind.HEARTBEAT:  # Near a bare quorum, lost heartbeats would prevent every eviction.
             is_redundant = self.state.has_many_absent_nodes or self._is_attendance_overdue()
-        copy_count = tree.count_max_copies() if is_redundant else CELL_COPY_COUNT
-        return Route([*first_nodes, *candidates[USUAL_AGGREGATOR_COUNT:]], copy_count)
+        copy_count = CELL_COPY_COUNT if tree.vote_tree.is_flat else parent.copy_count
+        return Route(candidates, tree.count_max_copies() if is_redundant else copy_count, suspects=suspects)
 
     def _is_late(self) -> bool:
         return self.state.epoch - self._late_epoch < REDUNDANT_EPOCH_COUNT
