@@ -28,3 +28,15 @@ On four real processes, each had caught up 0.5 to 0.7 s after a pause of 15 s.
 that. Neither is a restore within 10 s detected. The limits of the check itself remain.
 
 **Test.** `tests/consensus/test_rollback_check.py`.
+
+## It returned with the handshake
+
+Once a reply needed a reset and a handshake, 2 of 20 seeds with 4 nodes and 1 of 10 with 13 forked or voted twice (simulated). The one
+running member retransmitted its last 10 s of messages to every restored peer, and its replies waited up to 6 s behind them. The check had ended by then.
+
+| Change | Failing seeds: 4 nodes, 13 nodes |
+|---|---|
+| A report counts whenever it arrives; earlier, only a pending query's did. Replies to members that are behind leave first | 0 of 20, 3 of 10: the member's uplink was still full |
+| Also, every wait of the check lasts three times as long after a jump of the clock | 0 of 20, 0 of 14, and 0 of 6 with 22 nodes |
+
+The waits are still bounded, so one running member cannot warn an arbitrary number of restored ones.

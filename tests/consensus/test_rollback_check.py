@@ -5,8 +5,10 @@ import pytest
 
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.service import ConsensusService
+from loom_mesh.consensus.voter import Voter
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, SignatureReport, SignedVote
+from loom_mesh.node.rollback_check import RollbackCheck
 from loom_mesh.node.vote_store import NONCE_KEY
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -198,3 +200,17 @@ def test_snapshot_with_a_pending_nonce_is_checked_too():
     assert simulation.run_until(host.process.core.services.votes.has_log)
     simulation.restart_process(host, "old")
     assert simulation.run_until(lambda: host.process.core.signing.is_checking_rollback, 60)
+
+
+def test_report_that_arrives_after_the_check_has_ended_still_discards_the_log(monkeypatch):
+    simulation, host = pause_after_snapshot(0)
+    handle_report, late_answers = RollbackCheck.handle_report, []
+    monkeypatch.setattr(RollbackCheck, "handle_report", lambda *arguments: late_answers.append(arguments))
+    monkeypatch.setattr(Voter, "_write_log", lambda *_: None)  # A new vote would make the log cover the reported one.
+    simulation.restart_process(host, "old")
+    core = host.process.core
+    assert simulation.run_until(lambda: late_answers and not core.signing.is_checking_rollback, 60)
+    assert core.services.votes.has_log()
+    for arguments in late_answers:
+        handle_report(*arguments)
+    assert not core.services.votes.has_log()

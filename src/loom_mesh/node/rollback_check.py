@@ -7,6 +7,7 @@ A silent peer may have crashed, so each wait is bounded.
 
 import functools
 import random
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -24,6 +25,7 @@ from loom_mesh.sync.recency.poller import Poller
 RETRY_HOPS = 4
 MIN_RETRY_SECONDS = 0.5
 MIN_POLL_RETRY_SECONDS = 1.5  # The only running member may be much further away than the peers that set the hop time.
+STALE_SESSION_FACTOR = 3  # A reply then follows a reset, a handshake, and the messages that the peer retransmits.
 QUERY_ATTEMPT_COUNT = 2
 POLL_ATTEMPT_COUNT = 3  # Each verified entry renews them for a peer that claims still later epochs.
 MAX_POLLED_MEMBER_COUNT = 12
@@ -53,13 +55,15 @@ class RollbackCheck:
         poller: Poller,
         list_aggregators: Callable[[int], Sequence[int]],
         is_first_start: bool,
+        has_stale_sessions: bool,
     ) -> None:
         """`list_aggregators` returns the first receivers of this node's prepare vote in a view of the open epoch."""
         self._outbox, self._votes, self._ledger, self._poller = outbox, votes, ledger, poller
         self._list_aggregators, self._timers = list_aggregators, Timers(outbox)
-        self._retry_seconds = MIN_RETRY_SECONDS
+        self._retry_seconds, self._delay_factor = MIN_RETRY_SECONDS, STALE_SESSION_FACTOR if has_stale_sessions else 1
         self._queried_peers: set[Peer] = set()
         self._pending_queries: dict[Peer, int] = {}  # With the view whose votes the peer aggregates.
+        self._unanswered_counts: Counter[Peer] = Counter()  # Of all queries. They bound the verified reports.
         self._pending_polls: dict[Peer, _PendingPoll] = {}
         self._reported_views: dict[int, int] = {}  # By the ledger's epoch.
         self._has_unpolled_members = False
@@ -76,7 +80,7 @@ class RollbackCheck:
         if self._is_started:
             return
         self._is_started = True
-        self._retry_seconds = max(MIN_RETRY_SECONDS, RETRY_HOPS * local.timing.hop_seconds)
+        self._retry_seconds = self._delay_factor * max(MIN_RETRY_SECONDS, RETRY_HOPS * local.timing.hop_seconds)
         self._queried_peers.add(Peer(local.key.transport_key))
         if not self.is_first_start:
             self._query_aggregators(local, [0])
@@ -101,13 +105,17 @@ class RollbackCheck:
         self._timers.close()
 
     def handle_report(self, local: LocalState, peer: Peer, report: SignatureReport) -> None:
-        if (view := self._pending_queries.pop(peer, None)) is None or local.node_id is None:
+        """A signature proves a rollback whenever it arrives, also after the check has ended."""
+        if not self._unanswered_counts[peer] or local.node_id is None:
             return
+        self._unanswered_counts[peer] -= 1
         for vote in report.votes:
             if self._votes.lacks_signature(vote.topic) and local.verifier.verify_vote(
                 [local.node_id], vote.topic, vote.digest, vote.signature
             ):
                 self._votes.discard_log()
+        if (view := self._pending_queries.pop(peer, None)) is None:
+            return
         self._reported_views[local.state.epoch] = max(report.view, self._reported_views.get(local.state.epoch, 0))
         if view == 0:
             self._query_aggregators(local, range(max(1, report.view - VIEWS_PER_ROUND), report.view + 1))
@@ -144,10 +152,11 @@ class RollbackCheck:
             self._end_if_complete()
 
     def _request_signatures(self, peer: Peer) -> None:
+        self._unanswered_counts[peer] += 1
         self._outbox.send_to_peer(peer, SignatureQuery(self._ledger.state.epoch + 1), TrafficAccount.CONSENSUS)
 
     def _schedule_poll(self, peer: Peer) -> None:
-        delay = max(MIN_POLL_RETRY_SECONDS, self._retry_seconds)
+        delay = max(self._delay_factor * MIN_POLL_RETRY_SECONDS, self._retry_seconds)
         self._timers.schedule(("poll", peer), delay, functools.partial(self._send_poll, peer))
 
     def _send_poll(self, peer: Peer) -> None:

@@ -76,10 +76,16 @@ class SigningGuard:
         if certificate.topic.kind == Kind.COMMIT and self.is_checking_rollback and self._consensus.instance:
             self._consensus.instance.handle_certificate(None, certificate)
 
-    def _create_rollback_check(self, is_first_start: bool) -> RollbackCheck:
+    def _create_rollback_check(self, is_first_start: bool, has_stale_sessions: bool = False) -> RollbackCheck:
         services, list_aggregators = self._services, self._consensus.list_vote_aggregators
         return RollbackCheck(
-            services.outbox, self._votes, services.ledger, services.poller, list_aggregators, is_first_start
+            services.outbox,
+            self._votes,
+            services.ledger,
+            services.poller,
+            list_aggregators,
+            is_first_start,
+            has_stale_sessions,
         )
 
     def _handle_clock_jump(self, seconds: float) -> None:
@@ -88,7 +94,7 @@ class SigningGuard:
         if self._consensus.instance:
             self._consensus.instance.voter.may_sign = False
         self._rollback_check.cancel()
-        self._rollback_check = self._create_rollback_check(is_first_start=False)
+        self._rollback_check = self._create_rollback_check(is_first_start=False, has_stale_sessions=True)
         self._services.poller.revoke_confirmation()
 
     def _release_signature(self, effect: WriteVoteLog, on_released: Callable[[], object]) -> None:

@@ -16,7 +16,7 @@ from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Topic
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -225,7 +225,9 @@ class Poller:
         has_lost_log = self._get_log_epoch() is None and state.find_node_id(self._local.key.transport_key) is not None
         fields = poll.nonce, state.epoch, math.ceil(age) if age < 2**30 else None, epoch_milliseconds
         reply_type = UnloggedPollReply if has_lost_log else PollReply
-        self._outbox.send_to_peer(peer, reply_type(*fields), TrafficAccount.POLLING)
+        # A member that is behind may have been rolled back, and waits only briefly before it signs.
+        priority = Priority.LIVENESS if has_account and poll.latest_epoch + 1 < state.epoch else Priority.CONTROL
+        self._outbox.send_to_peer(peer, reply_type(*fields), TrafficAccount.POLLING, priority)
 
     def handle_reply(self, peer: Peer, reply: PollReply) -> None:
         key, ledger = peer.transport_key, self._ledger
