@@ -17,7 +17,6 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
-| Skewed views at little more than a quorum | `sync/test_recency.py` | [Was not tried](bugs/skewed-views.md) |
 | Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Catch-up on a slow downlink | `sync/test_starved_downloads.py` | [Failed](bugs/starved-downloads.md) |

@@ -12,6 +12,7 @@ formed at 37.5 s, several had voted in view 2, so it got no commit quorum.
 **Wrong guess.** That the [check after a clock jump](memory-snapshots.md) caused it. Seed 5 stalls without it, and the 20 seeds
 finalize 158 epochs with it and 151 without.
 
-**Open.** It needs views that stay in step near a bare quorum. No fix has been tried.
+**No longer seen.** After [the changes of protocol 3](../vote-tree.md), none of 20 seeds with pauses and 20 with partitions shows it (simulated). Nothing
+keeps the views in step, so it can return.
 
-**Test.** That one, whose progress assertion is a strict expected failure for seed 5.
+**Test.** That one.

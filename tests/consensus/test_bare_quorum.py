@@ -11,7 +11,7 @@ NODE_COUNT, FAULT_EPOCH, LAST_EPOCH = 16, 6, 9
 MAX_EPOCH_SECONDS = 60  # The usual epoch takes about 12 s.
 
 
-@pytest.mark.parametrize(("seed", "is_open"), [(2, False), (3, True)])
+@pytest.mark.parametrize(("seed", "is_open"), [(2, False), (3, False), (15, True)])
 def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute(request, seed, is_open):
     adversary = AdversaryConfig(behaviors=("withhold_votes",))
     simulation = Simulation(

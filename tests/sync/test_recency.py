@@ -51,13 +51,11 @@ def create_mesh_with_false_replies(seed):
 
 
 @pytest.mark.parametrize(("action", "seed"), [("pause", 5), ("pause", 7), ("partition", 5)])
-def test_false_replies_of_f_peers_do_not_confirm_an_old_tip_after_an_outage(action, seed, request):
+def test_false_replies_of_f_peers_do_not_confirm_an_old_tip_after_an_outage(action, seed):
     simulation, nodes = create_mesh_with_false_replies(seed)
     simulation.faults.schedule_fault(Fault(16, action, nodes, 25))
     simulation.advance_time(60)
     assert simulation.monitor.records.violations == []
-    reason = "with 12 of 16 nodes, views that open 20 s apart delay a block by 45 s"
-    request.applymarker(pytest.mark.xfail(seed == 5, strict=True, raises=AssertionError, reason=reason))
     assert simulation.monitor.latest_state.epoch > 4
 
 
