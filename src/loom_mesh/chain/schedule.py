@@ -17,7 +17,6 @@ from typing import NamedTuple
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.links import get_reachability, get_weight
-from loom_mesh.chain.planner import SIGNED_MESSAGE_BYTES
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Era
 
@@ -114,12 +113,6 @@ class TrafficSchedule:
         parents = [tree.parents[node_id] for tree in trees if node_id in tree.parents]
         branches = (tree for tree in trees if tree.child_counts[node_id])
         return parents + [child for tree in branches for child, parent in tree.parents.items() if parent == node_id]
-
-    def count_vote_bytes(self, node_id: int) -> int:
-        """Return what `node_id` receives in an epoch in which it collects for all its usual roles."""
-        count = self.usual_collector_count
-        roles = (role for role in range(self._topology.role_count) if node_id in self.list_collectors(role)[:count])
-        return SIGNED_MESSAGE_BYTES * sum(len(self._era.get_attesters(self.get_group(role))) for role in roles)
 
     def get_attestation_tree(self, group: int) -> Tree:
         if group not in self._attestation_trees:

@@ -30,7 +30,6 @@ MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been delivering may be late.
-ORIGIN_CLIENT_COUNT = 12
 CLIENTS_PER_SOURCE = 5
 TASK_SAMPLE_COUNT = 5
 MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
@@ -97,8 +96,7 @@ class Channel:
         self.deadline_factor = 1.0
         self.repair_bytes = 0
         self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
-        # Still expected of later epochs. Only the next epoch's usual transfers ignore them.
-        self.count_later_inbound_bytes: Callable[[], int] = lambda: 0
+        self.count_missing_bytes: Callable[[], int] = lambda: 0  # Of the parts that the next block still needs.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
@@ -192,19 +190,15 @@ class Channel:
         route: Route,
         accept: Callable[[int, bytes], bool],
         version: bytes = b"",
-        origin: int | None = None,
         is_named: bool = False,
     ) -> None:
-        """`is_named` means that a block names the chunk. Nodes near the roots of its tree ask `origin` too."""
+        """`is_named` means that a block names the chunk."""
         if route.key.index == self.local.state.epoch + 1 and route.key not in self._repaired_bytes:
             self._repaired_bytes[route.key] = estimate_wire_bytes(route.max_bytes)
-        holders = self._list_holders(route)
-        if origin is not None and self._is_among_first(route, ORIGIN_CLIENT_COUNT):
-            holders.insert(0, origin)
         self.resolver.fetch_chunk(
             msgspec.structs.replace(route.key, digest=version),
             route.max_bytes,
-            holders,
+            self._list_holders(route),
             accept,
             not (is_named or version),
         )
@@ -354,28 +348,21 @@ class Channel:
         return get_output_stream(topology.group_count * topology.slice_count)
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
-        is_later = key.index > self.local.state.epoch + 1
-        return max(0, self._count_reserved_bytes(key) - self.count_later_inbound_bytes()) if is_later else 0
+        return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Return the bytes that this node needs for its own repairs, and for the parts of an earlier epoch."""
-        next_epoch = self.local.state.epoch + 1
+        """Return what an upload of `key` leaves for this node's own repairs, and for the parts of the next block."""
         if not is_output_stream(key.stream):
-            return self.count_later_inbound_bytes() * (self._get_account(key) is TrafficAccount.EXCHANGE)
-        own_bytes = sum(byte_count for other, byte_count in self._repaired_bytes.items() if other not in self._chunks)
-        if key.index <= next_epoch:
-            if self.server.sent_data_bytes < self.max_usual_bytes:
-                return own_bytes + self.repair_bytes // 2
-            return own_bytes + self.repair_bytes + self.count_later_inbound_bytes()
-        topology = self.local.state.assignments[-1].era.exchange.topology
-        if self._get_first_merged_stream() <= key.stream < get_output_stream(topology.delta_outputs[0]):
-            return own_bytes + self.repair_bytes  # A member sends about one copy of a partial average.
-        own_bytes += sum(
-            route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
-            for stream, route in self._routes.items()
-            if ChunkKey(stream, next_epoch) not in self._chunks
-        )
-        budget, queued_bytes = self._transport.budget, self._transport.get_queued_bytes(Priority.BACKGROUND)
-        if budget.count_window_bytes() + queued_bytes + own_bytes > self.local.plan.overlap_traffic_bytes:
-            return budget.get_limit_bytes()
-        return own_bytes + self.repair_bytes + self.count_later_inbound_bytes()
+            return 0
+        state, next_epoch = self.local.state, self.local.state.epoch + 1
+        byte_count = sum(size for other, size in self._repaired_bytes.items() if other not in self._chunks)
+        if key.index <= next_epoch and self.server.sent_data_bytes < self.max_usual_bytes:
+            return byte_count + self.repair_bytes // 2
+        byte_count += self.repair_bytes + state.assignments[0].era.exchange.delta_inbound_bytes  # For others' repairs.
+        if key.index > next_epoch:
+            byte_count += self.count_missing_bytes() + sum(
+                route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
+                for stream, route in self._routes.items()
+                if ChunkKey(stream, next_epoch) not in self._chunks
+            )
+        return byte_count

@@ -166,9 +166,12 @@ class ChunkServer(Generic[PeerId]):
             data, receiver, account = self._read_chunk(peer, key), self._get_peer(peer), self.get_push_account(key)
             byte_count = estimate_wire_bytes(len(data or b""))
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
+            is_refused = account is TrafficAccount.EXCHANGE and self._transport.is_throttled(
+                receiver.transport_key, TrafficAccount.DOWNLOAD
+            )
             if data is None:
                 self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
-            elif byte_count + self._count_reserved_bytes(key) > available_bytes:
+            elif is_refused or byte_count + self._count_reserved_bytes(key) > available_bytes:
                 self._deferred_pushes.append((peer, key))
             else:
                 queued_bytes += byte_count
