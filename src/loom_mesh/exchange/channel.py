@@ -24,7 +24,7 @@ from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.overlay.resolver import QUERIES_PER_ROUND, Resolver
 
 MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
@@ -34,6 +34,7 @@ CLIENTS_PER_SOURCE = 5
 TASK_SAMPLE_COUNT = 5
 MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
 MIN_WAIT_TASKS = 1.5  # For a group that still trains.
+PENDING_QUERY_COUNT = 2  # A holder keeps a query until it has the chunk.
 OVERDUE_EPOCH_FACTOR = 1.25
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
@@ -191,8 +192,9 @@ class Channel:
         accept: Callable[[int, bytes], bool],
         version: bytes = b"",
         is_named: bool = False,
+        may_be_pending: bool = False,
     ) -> None:
-        """`is_named` means that a block names the chunk."""
+        """`is_named` means that a block names the chunk, and `may_be_pending` that its group may still train."""
         if route.key.index == self.local.state.epoch + 1 and route.key not in self._repaired_bytes:
             self._repaired_bytes[route.key] = estimate_wire_bytes(route.max_bytes)
         self.resolver.fetch_chunk(
@@ -201,6 +203,7 @@ class Channel:
             self._list_holders(route),
             accept,
             not (is_named or version),
+            query_count=PENDING_QUERY_COUNT if may_be_pending else QUERIES_PER_ROUND,
         )
 
     def publish_chunk(self, route: Route, data: bytes, sender: int, version: bytes = b"") -> None:
@@ -230,12 +233,18 @@ class Channel:
             or sender in subscribers
             or (
                 self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
+                and (is_attestation_stream(stream) or self._has_spare_bytes(route.max_bytes))
                 and len(subscribers) < MAX_SUBSCRIBER_COUNT * relay_factor
             )
         ):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
         elif lease.length:
             self.server.refuse_lease(sender, lease)
+
+    def _has_spare_bytes(self, byte_count: int) -> bool:
+        """A node whose other roles fill its windows would defer the pushes. Few public nodes have no substitute."""
+        is_scarce = is_public(self.local.state.accounts[self.node_id].profile.reachability)
+        return is_scarce or byte_count + self.repair_bytes <= self._transport.budget.count_spare_bytes()
 
     def count_leased_bytes(self) -> int:
         """Return the bytes that this node pushes per epoch."""
