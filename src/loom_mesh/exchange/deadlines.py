@@ -44,6 +44,12 @@ class Deadlines:
         outputs = self._topology.delta_outputs
         return self._estimate_task_seconds(outputs) + self.estimate_stage_seconds(outputs)
 
+    def is_pending(self, output: int) -> bool:
+        """Return whether `output` is a sketch whose group may still train."""
+        role = self._topology.get_role(output)
+        is_known = output in self.announced_outputs or self.attested_mask >> role & 1
+        return not (is_known or self._topology.get_stage(role))
+
     def list_unlikely_outputs(self, outputs: Collection[int]) -> set[int]:
         return {output for output in outputs if self._is_failing(self._topology.get_role(output))}
 

@@ -12,6 +12,7 @@ from loom_mesh.exchange.channel import Channel, Route
 from loom_mesh.exchange.deadlines import Deadlines
 from loom_mesh.overlay.timers import Timers
 
+PENDING_ARRIVAL_SHARE = 3 / 4
 CUTOFF_SHARE = 0.35  # Of a stage's transfer time: until the leader has the first part of a sketch.
 
 
@@ -52,11 +53,18 @@ class InputSet:
         channel, now = self._channel, self._channel.outbox.time()
         self._timers.cancel(output)
         self._source_times.append(now - channel.estimate_arrival_seconds(route))
-        if 2 * len(self._source_times) >= len(self._outputs) - len(self._unlikely_outputs):
+        arrived_share = len(self._source_times) / max(1, len(self._outputs) - len(self._unlikely_outputs))
+        if arrived_share >= 1 / 2:
             self._half_time = min(self._half_time, now)
             for other in self._missing.keys() - self._unlikely_outputs:
-                self.expect_output(other, statistics.median_high(self._source_times))
+                if arrived_share >= PENDING_ARRIVAL_SHARE or not self._may_wait_for_parent(other):
+                    self.expect_output(other, statistics.median_high(self._source_times))
         self.start_deadline()
+
+    def _may_wait_for_parent(self, output: int) -> bool:
+        """Groups finish many seconds apart, so most queries for a missing sketch would precede it."""
+        is_parent_working = self._channel.resolver.is_parent_working(self._missing[output].key)
+        return is_parent_working and self._deadlines.is_pending(output)
 
     def expect_output(self, output: int, source_time: float) -> None:
         """Request `output` unless it arrives on schedule from sources that had it at `source_time`."""
