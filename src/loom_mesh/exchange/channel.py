@@ -97,7 +97,7 @@ class Channel:
         self.deadline_factor = 1.0
         self.repair_bytes = 0
         self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
-        self.count_missing_bytes: Callable[[], int] = lambda: 0  # Of the parts that the next block still needs.
+        self.count_missing_bytes: Callable[[], int] = lambda: 0  # Of the parts that may arrive in this window.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
@@ -360,7 +360,7 @@ class Channel:
         return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Return what an upload of `key` leaves for this node's own repairs, and for the parts of the next block."""
+        """Return what an upload of `key` leaves for repairs, for the next block, and for this node's own parts."""
         if not is_output_stream(key.stream):
             return 0
         state, next_epoch = self.local.state, self.local.state.epoch + 1
