@@ -97,7 +97,6 @@ class Channel:
         self.deadline_factor = 1.0
         self.repair_bytes = 0
         self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
-        self.count_missing_bytes: Callable[[], int] = lambda: 0  # Of the parts that may arrive in this window.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
@@ -360,18 +359,16 @@ class Channel:
         return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
-        """Return what an upload of `key` leaves for repairs, for the next block, and for this node's own parts."""
+        """Return what an upload of `key` leaves for the next block. The budget keeps room for the usual downloads."""
         if not is_output_stream(key.stream):
             return 0
-        state, next_epoch = self.local.state, self.local.state.epoch + 1
+        next_epoch = self.local.state.epoch + 1
         byte_count = sum(size for other, size in self._repaired_bytes.items() if other not in self._chunks)
-        if key.index <= next_epoch and self.server.sent_data_bytes < self.max_usual_bytes:
-            return byte_count + self.repair_bytes // 2
-        byte_count += self.repair_bytes + state.assignments[0].era.exchange.delta_inbound_bytes  # For others' repairs.
-        if key.index > next_epoch:
-            byte_count += self.count_missing_bytes() + sum(
-                route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
-                for stream, route in self._routes.items()
-                if ChunkKey(stream, next_epoch) not in self._chunks
-            )
-        return byte_count
+        if key.index <= next_epoch:
+            return byte_count + self.repair_bytes * (self.server.sent_data_bytes >= self.max_usual_bytes)
+        unsent_bytes = sum(
+            route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
+            for stream, route in self._routes.items()
+            if ChunkKey(stream, next_epoch) not in self._chunks
+        )
+        return byte_count + unsent_bytes + self.repair_bytes
