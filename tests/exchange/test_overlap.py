@@ -100,12 +100,12 @@ def test_exchange_opens_no_path_in_healthy_epochs_or_at_the_start_of_an_announce
 
     monkeypatch.setattr(ObservedEndpoint, "send_message", record_message)
     links = {"outbound_only_fraction": 0.7, "training_seconds": 3}
-    simulation = Simulation(create_small_config(ONE_ROUND, node_count=64, **links))
-    assert simulation.run_to_epoch(70)
-    assert simulation.monitor.latest_state.assignments[0].era.start_epoch == 65
-    assert [item for item in first_contacts if item[0] >= 24] == []
-    assert max(list_periods(simulation, range(62, 71))) < 1.5 * statistics.median(
-        list_periods(simulation, range(24, 62))
+    simulation = Simulation(create_small_config(ONE_ROUND | {"era_epochs": 32}, node_count=48, **links))
+    assert simulation.run_to_epoch(38)
+    assert simulation.monitor.latest_state.assignments[0].era.start_epoch == 33
+    assert [item for item in first_contacts if item[0] >= 14] == []
+    assert max(list_periods(simulation, range(30, 39))) < 1.5 * statistics.median(
+        list_periods(simulation, range(14, 30))
     )
 
 

@@ -203,6 +203,29 @@ def test_parent_is_replaced_after_two_consecutive_misses(scheduler, create_node)
     assert parent.sent_counts[Chunk] == 2
 
 
+def test_holder_that_has_refused_a_lease_is_not_adopted_again(scheduler, create_node):
+    node, parent, full_holder = create_node(), create_node(), create_node()
+    full_holder.server.add_lease = lambda peer, lease, rank: full_holder.server.refuse_lease(peer, lease)
+    run_stream(scheduler, node, parent, [full_holder], [0])
+    node.sent_counts.clear()
+    run_stream(scheduler, node, parent, [full_holder], range(1, 5))
+    assert (node.sent_counts[ChunkLease], node.resolver.get_parent(0)) == (0, parent.key)
+
+
+def test_speculative_queries_go_only_to_permitted_sources(scheduler, create_node):
+    node, permitted, other = create_node(), create_node(), create_node(chunk_count=1)
+    node.resolver.may_speculate = lambda source: source == permitted.key
+    key, sources = ChunkKey(0, 0), [other.key, permitted.key]
+    accept = functools.partial(node.accept_chunk, key)
+    node.resolver.fetch_chunk(key, CHUNK_BYTES, sources, accept, is_speculative=True)
+    scheduler.advance_time(10)
+    assert key not in node.chunks
+    node.resolver.may_speculate = lambda source: True
+    node.resolver.reset_backoff(0)
+    scheduler.advance_time(10)
+    assert key in node.chunks
+
+
 def test_fetch_continues_when_its_chunk_is_then_expected(scheduler, create_node):
     node, key = create_node(), ChunkKey(0)
     withholder = create_node(chunk_count=1, rewrite=lambda message: None if isinstance(message, Chunk) else message)

@@ -328,7 +328,11 @@ class Channel:
         return next((item.leader for item in self.local.state.assignments if item.epoch == epoch), None)
 
     def _is_connected(self, node_id: int) -> bool:
-        return self._transport.is_connected(self._get_peer(node_id).transport_key)
+        """A public node with a known address counts only after a handshake."""
+        transport_key = self._get_peer(node_id).transport_key
+        return (
+            self._transport.is_connected(transport_key) and self._transport.get_silent_seconds(transport_key) < math.inf
+        )
 
     def _get_peer(self, node_id: int) -> Peer:
         account = self.local.state.accounts[node_id]
