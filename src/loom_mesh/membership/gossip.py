@@ -50,6 +50,7 @@ MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same rece
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
+MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
 MAX_OMISSION_COUNT = 3  # A parent is replaced once other sources have supplied this many more operations than it.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about one announcement per epoch.
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
@@ -111,12 +112,12 @@ class OperationGossip:
         self._offer_counts: Counter[int] = Counter()
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
-        self._omission_count = self._routine_bytes = 0
+        self._omission_count = self._routine_bytes = self._surplus_request_count = 0
         self.routine_rate = RoutineRate(local.plan.body_bytes)
 
     def handle_finalization(self, local: LocalState) -> None:
         self.routine_rate.record_epoch(self._routine_bytes, self._quota.count_bytes(), len(local.state.registry))
-        self._routine_bytes = 0
+        self._routine_bytes = self._surplus_request_count = 0
         self._local, first_epoch = local, local.state.epoch - RETAINED_EPOCH_COUNT
         self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
         self._waiting.handle_finalization()
@@ -364,8 +365,11 @@ class OperationGossip:
         """Request each operation from one announcer at a time, and from each at most once."""
         now, known_ids = self._outbox.time(), set(map(derive_operation_id, self.list_operations()))
         offered = [key for key in self._offers.pop(node_id) if key not in known_ids]
-        if self._is_above(node_id) and self._quota.count_bytes() >= TOTAL_QUOTA * self._local.plan.body_bytes:
-            return
+        if any(
+            quota.count_bytes() >= share * self._local.plan.body_bytes for quota, share in self._list_quotas(node_id)
+        ):
+            offered = offered[: min(1, MAX_SURPLUS_REQUEST_COUNT - self._surplus_request_count)]
+            self._surplus_request_count += len(offered)
         if awaited := [key for key in offered if self._request_deadlines.get(key, now) > now]:
             self._offers[node_id] = dict.fromkeys(awaited)
             self._schedule_request(node_id, REQUEST_TIMEOUT_HOPS)
