@@ -49,7 +49,7 @@ class FixedDecoder:
     def __init__(self, config, backend):
         self.config, self.backend = config, backend
 
-    def stream_gradients(self, weights, tokens, consume_gradient, micro_batch_size=None, observe_linear=None):
+    def stream_gradients(self, weights, tokens, consume_gradient, observe_linear=None, **options):
         for name, shape in reversed(self.config.weight_shapes.items()):
             if observe_linear and len(shape) == 2 and name != "embedding":
                 observe_linear(name, *(get_random_tensor(tokens[:, 1:].size, length) for length in reversed(shape)))

@@ -12,6 +12,7 @@ from loom_mesh.learning.model_config import MODEL_PRESETS
 
 MIN_SPEED_SHARE = 0.7
 MESH_OPTIONS = "--devices cuda cpu --epoch-count 16 --verify --set mesh.group_count=2 mesh.max_hostile_fraction=0"
+STORE_TESTS = "tests/learning/test_tensor_store.py"
 LARGE_GPU_BYTES = 78e9  # The speed check holds two trainers with their AdamW state.
 
 
@@ -21,7 +22,7 @@ def list_checks(directory, model):
     speed_model = model if torch.cuda.mem_get_info()[0] >= LARGE_GPU_BYTES else "100m"
     speed_options = f"--variants exact bf16 --sequences-per-step 4 --profile --min-share {MIN_SPEED_SHARE}"
     return {
-        "exactness": ["pytest", "-q", "-n", "8", "-k", "cuda and not emulated", "tests/exact"],
+        "exactness": ["pytest", "-q", "-n", "8", "-k", "cuda and not emulated", "tests/exact", STORE_TESTS],
         "mesh": ["benchmarks.gpu_mesh", directory / "mesh", *MESH_OPTIONS.split()],
         "replay": ["benchmarks.gpu_replay", "--model", model],
         "speed": ["benchmarks.gpu_training", "--model", speed_model, *speed_options.split()],

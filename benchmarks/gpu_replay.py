@@ -13,6 +13,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
 from loom_mesh.learning.interface import Task, WeightedSlice
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.learning.tensor_store import TensorStore
 from loom_mesh.learning.training_config import TrainingConfig
 
 PARAMETERS_PER_PAYLOAD_BYTE = 256
@@ -47,10 +48,10 @@ def main():
     slice_sizes = split_payload(model.parameter_count // PARAMETERS_PER_PAYLOAD_BYTE, 1, SLICE_COUNT, 0)
     settings, dataset = EpochSettings(1, SLICE_COUNT, *slice_sizes, 1), SyntheticDataset(0, model.vocabulary_size)
     options = {"recompute_activations": True, "thread_count": MAX_LEARNER_THREAD_COUNT}
-    learner, replayer = (
-        SketchLearner(model, training, 1, dataset, select_backend(device, count_usable_cores()), **options)
-        for device in (arguments.device, "cpu")
-    )
+    backend, cpu_backend = (select_backend(device, count_usable_cores()) for device in (arguments.device, "cpu"))
+    store = TensorStore(backend, model.parameter_count * (backend.name == "cuda"), 16 * model.parameter_count)
+    learner = SketchLearner(model, training, 1, dataset, backend, store=store, defers_steps=True, **options)
+    replayer = SketchLearner(model, training, 1, dataset, cpu_backend, **options)
     # The first epoch derives all bases, which would take a CPU too long at 1.3B. The mixed mesh compares bases.
     base, _ = run_epoch(learner, time_call(learner.create_initial_checkpoint), settings, None)
     digests = [run_epoch(item, base, settings, {})[1] for item in (learner, replayer)]

@@ -217,3 +217,15 @@ def test_service_managers_do_not_kill_a_departing_node():
     unit.read(repository / "deploy" / "loom-node.service")
     assert unit["Service"]["TimeoutStopSec"] == "infinity"
     assert "--stop-timeout=-1 " in (repository / "docs" / "volunteer.md").read_text(encoding="utf-8")
+
+
+def test_node_without_enough_memory_does_not_join_but_a_member_restarts(run_loom, monkeypatch):
+    starts = []
+    monkeypatch.setattr(runtime, "run_node", lambda *arguments: starts.append(arguments) or runtime.StopReason.SIGNAL)
+    monkeypatch.setattr("loom_mesh.cli.resources.measure_available_memory_bytes", lambda: 1_000_000)
+    result = run_loom("node --genesis genesis.json --device cpu")
+    assert (result.exit_status, starts) == (2, [])
+    assert "too little memory for this run: 1.0 MB available on the host, about" in result.stderr
+    DataDirectory(Path("default")).event_log_path.touch()
+    assert run_loom("node --device cpu").exit_status == 0
+    assert len(starts) == 1

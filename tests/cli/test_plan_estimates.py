@@ -10,6 +10,7 @@ from loom_mesh.chain.planner import create_plan
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.resources import estimate_memory_needs
+from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 
@@ -69,7 +70,9 @@ def test_task_has_whole_sequences_within_the_limits_of_the_chain(run_loom, seque
 
 def test_memory_estimate_covers_the_measured_peak_at_the_largest_preset():
     config = RunConfig(model=MODEL_PRESETS["1.3b"], training=TrainingConfig(sequence_count=5))
-    assert 26.5e9 <= estimate_memory_needs(config).gpu_node_host_bytes < 28e9
+    needs = estimate_memory_needs(config, EpochSettings(64, 14, *split_payload(5_000_000, 64, 14, 2), 5))
+    assert 10e9 <= needs.gpu_node_host_bytes < 13e9
+    assert 9e9 <= needs.gpu_bytes < 10e9
 
 
 def test_join_time_is_bounded_by_the_downlink(run_loom):

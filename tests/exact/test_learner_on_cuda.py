@@ -10,6 +10,7 @@ from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model_config import MODEL_PRESETS, ModelConfig
 from loom_mesh.learning.offline import OfflineRun, train_offline
+from loom_mesh.learning.tensor_store import TensorStore
 from loom_mesh.learning.training_config import TrainingConfig
 
 torch = pytest.importorskip("torch")
@@ -37,13 +38,13 @@ class TorchTensorBackend:
         return values.numpy().copy()
 
 
-def train_model(backend, model, epoch_count):
+def train_model(backend, model, epoch_count, **options):
     training, dataset = (
         TrainingConfig(sequence_count=4, local_step_count=3),
         open_dataset(DataConfig(), model.vocabulary_size),
     )
     learner, settings = (
-        SketchLearner(model, training, 1, dataset, backend),
+        SketchLearner(model, training, 1, dataset, backend, **options),
         EpochSettings(1, 1, model.parameter_count // 20, 0, 0, 4),
     )
     *_, checkpoint = train_offline(lambda: learner, OfflineRun(settings, 1, epoch_count))
@@ -60,6 +61,11 @@ def test_interpreted_triton_kernels_give_the_same_checkpoint(monkeypatch):
     monkeypatch.setattr("loom_mesh.learning.local_training.RMS_SAMPLE_SIZE", 8)
     model = ModelConfig(vocabulary_size=16, width=4, hidden_width=2, layer_count=1, head_count=1, sequence_length=4)
     assert train_model(TorchTensorBackend(), model, 1) == train_model(select_backend("numpy"), model, 1)
+    monkeypatch.setattr("loom_mesh.learning.hyperparameters.LARGE_PARAMETER_COUNT", 1)
+    store = TensorStore(backend := TorchTensorBackend(), 4096, 4096)
+    expected = train_model(select_backend("numpy"), model, 2)
+    assert train_model(backend, model, 2, store=store, defers_steps=True) == expected
+    assert store.written_file_bytes
 
 
 @pytest.mark.skipif(not count_cuda_devices(), reason="no NVIDIA GPU")

@@ -7,7 +7,7 @@ from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Task
 from loom_mesh.learning.learner import SketchLearner
-from loom_mesh.learning.memory import estimate_memory
+from loom_mesh.learning.memory import estimate_memory, estimate_store
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 
@@ -30,6 +30,11 @@ def test_estimate_bounds_the_counted_allocations_of_a_task(recompute_activations
 
 
 def test_largest_preset_fits_a_volunteer_machine():
-    estimate = estimate_memory(MODEL_PRESETS["1.3b"], TrainingConfig(sequence_count=15), 3)
-    assert estimate.recomputing_task_bytes < 15e9
+    model = MODEL_PRESETS["1.3b"]
+    estimate, store = estimate_memory(model, TrainingConfig(sequence_count=15), 3), estimate_store(model, 3, 17_500_000)
+    assert estimate.recomputing_task_bytes < 10e9
     assert estimate.host_bytes < 22.5e9
+    budgets = store.select_budgets(estimate.count_spare_bytes(10**10), 11_500_000_000)
+    assert budgets.defers_steps
+    assert store.node_bytes < budgets.host_bytes < 11.5e9 - store.working_bytes
+    assert not store.select_budgets(estimate.count_spare_bytes(16 * 10**9), 28 * 10**9).defers_steps

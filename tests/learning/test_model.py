@@ -7,6 +7,8 @@ import pytest
 from loom_mesh.exact import numpy_attention, reductions
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.exact.numpy_backend import NumpyBackend
+from loom_mesh.exact.reductions import quantize_axis
+from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import MODEL_PRESETS, ModelConfig
 from loom_mesh.learning.optimizer import AdamW
@@ -175,3 +177,13 @@ def test_self_test_detects_one_wrong_bit():
 
     with pytest.raises(SelfTestError, match="'aligned training' failed on backend 'numpy'"):
         run_self_test(FaultyBackend())
+
+
+def test_narrow_sums_differ_far_less_from_float32_than_the_rounding_of_a_rotation():
+    config = MODEL_PRESETS["tiny"]
+    decoder, gradients = Decoder(config, select_backend("cpu")), {}
+    weights, tokens = initialize_weights(config, 0), SyntheticDataset(0, 256).sample_batch(b"", 256, 32)
+    decoder.stream_gradients(weights, tokens, gradients.__setitem__, micro_batch_size=1, has_narrow_sums=True)
+    for name, expected in decoder.compute_gradients(weights, tokens, micro_batch_size=1)[1].items():
+        rounding_error = np.linalg.norm(quantize_axis(expected, -1, 8) - expected)
+        assert expected.ndim == 1 or 0 < np.linalg.norm(gradients[name] - expected) < 0.05 * rounding_error

@@ -10,6 +10,7 @@ from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.report import create_report
+from loom_mesh.testbed.simulator.shared_learner import SharedLearner
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 
@@ -115,3 +116,19 @@ def test_proposed_tip_is_no_base_after_a_snapshot_has_skipped_its_epoch():
     trainer.add_tentative_tip(tips[3][1])
     trainer.add_tip(*tips[4])
     assert set(trainer._tips) == {2, 4}
+
+
+def test_task_on_a_proposal_that_fails_may_never_release_its_residual(monkeypatch):
+    drop_prepare_votes(monkeypatch, epoch=3, view_count=1)
+    compute_update, tasks = SharedLearner.compute_update, []
+
+    def record_task(learner, base, task, residual):
+        tasks.append((task, task.can_release_residual and task.can_release_residual()))
+        return compute_update(learner, base, task, residual)
+
+    monkeypatch.setattr(SharedLearner, "compute_update", record_task)
+    run_simulation(config := create_small_config({"pipeline_depth": 1}, training_seconds=0.01))
+    tasks = [(task, could_release) for task, could_release in tasks if task.epoch == 4 and task.can_release_residual]
+    discarded = [could_release or task.can_release_residual() for task, could_release in tasks if task.is_cancelled()]
+    assert len(discarded) >= compute_quorum(config.node_count) and not any(discarded)
+    assert sum(task.can_release_residual() for task, _ in tasks) >= config.node_count

@@ -136,7 +136,10 @@ def replay_case(
     openings = _read_openings(archive, case)
     for epoch in range(find_replay_start(case), case.epoch + 1):
         state, checkpoint = cursor.read_tip(get_base_epoch(genesis, epoch))
-        update = learner.compute_update(checkpoint, create_task(state, epoch, case.group, is_cancelled), residual)
+        task = dataclasses.replace(
+            create_task(state, epoch, case.group, is_cancelled), can_release_residual=lambda: True
+        )
+        update = learner.compute_update(checkpoint, task, residual)
         assignment, residual = state.get_assignment(epoch), update.residual
         if epoch not in case.epochs:
             continue

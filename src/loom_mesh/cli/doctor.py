@@ -40,7 +40,6 @@ from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_add
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
-from loom_mesh.exact.machine_limits import measure_available_memory_bytes
 from loom_mesh.filesystem.directories import measure_free_disk_bytes
 from loom_mesh.filesystem.permissions import check_access
 from loom_mesh.learning.epoch_settings import EpochSettings
@@ -213,26 +212,12 @@ class Doctor:
         return Finding("warn" if can_start else "FAIL", f"{text}; free some space or select another --data-directory")
 
     def _check_memory(self, genesis: Genesis) -> Finding:
-        needs = resources.estimate_memory_needs(genesis.config)
-        host_bytes = measure_available_memory_bytes()
-        pools = [("host", host_bytes, needs.cpu_node_bytes)]
-        if self._device == "cuda":
-            from loom_mesh.exact.cuda.backend import measure_free_bytes
-
-            pools = [
-                ("host", host_bytes, needs.gpu_node_host_bytes),
-                ("GPU", measure_free_bytes(), needs.gpu_bytes),
-            ]
-        text = "; ".join(
-            f"{format_bytes(available)} available on the {name}, about {format_bytes(required)} needed"
-            for name, available, required in pools
-        )
-        self._has_memory = all(available >= required for _, available, required in pools)
+        self._has_memory, text = resources.check_memory(genesis, self._device or "cpu")
         if self._has_memory:
             return Finding("ok", text)
         if self._is_node_running():
             return Finding("skip", f"{text}; stop the running node to check without its share")
-        return Finding("FAIL", f"{text}; close other programs, or use a machine or --device with more memory")
+        return Finding("FAIL", f"{text}; {resources.MEMORY_REMEDY}")
 
     def _check_speed(self, files: RunFiles) -> Finding:
         """Compare with the tasks that peers report, or else with those of the stored state or the genesis."""

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from logging.handlers import QueueHandler, QueueListener
 
 from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus, describe_loss
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
 from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
@@ -39,7 +40,7 @@ from loom_mesh.cli.options import (
 from loom_mesh.cli.status import list_alerts
 from loom_mesh.cli.takeover import find_later_executable, replace_process
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory
+from loom_mesh.exact.backends import explain_unused_gpu, release_device_memory, resolve_device
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory, publish_file
 from loom_mesh.node.disk_reserve import create_reserve, is_disk_full
@@ -198,11 +199,23 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
         store_options(None)  # A service may take over before the pause ends.
     with _accept_interruption():
         progress = ProgressLog(key.transport_key)
-        if _run_when_allowed(options, participation, reserve_bytes, cap_bytes, progress, store_options):
+        if _run_when_allowed(options, participation, reserve_bytes, cap_bytes, progress, store_options, files.genesis):
             logger.info("starting the staged release")
             return True
     logger.info("stopped")
     return False
+
+
+def _check_memory(genesis: Genesis, device: str, has_started: bool) -> None:
+    """A member's restart only warns, since the shortage may be brief, and the mesh counts on its votes."""
+    from loom_mesh.cli import resources
+
+    is_sufficient, text = resources.check_memory(genesis, resolve_device(device))
+    if not is_sufficient:
+        message = f"too little memory for this run: {text}; {resources.MEMORY_REMEDY}"
+        if not has_started:
+            raise ValueError(message)
+        logger.warning("%s", message)
 
 
 def _run_when_allowed(
@@ -212,6 +225,7 @@ def _run_when_allowed(
     cap_bytes: int,
     progress: "ProgressLog",
     on_started: Callable[[object], None],
+    genesis: Genesis,
 ) -> bool:
     """Run the node, and leave the mesh for each pause of `participation`. Return whether an upgrade stopped it."""
     from loom_mesh.node.runtime import NodeComponents, StopReason, run_node
@@ -252,6 +266,7 @@ def _run_when_allowed(
     )
     while True:
         _wait_while_paused(directory, explain_pause)
+        _check_memory(genesis, options.device, has_started=directory.event_log_path.exists())
         create_reserve(directory.reserve_path)
         logger.info("loading the data and the chain, and running the self-test")
         try:

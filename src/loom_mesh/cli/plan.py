@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.forgery_budget import RUN_EPOCHS, compute_run_bound
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.planner import BYTES_PER_PARAMETER, Plan, PlanError, check_window_fits, create_plan
+from loom_mesh.chain.planner import (
+    BYTES_PER_PARAMETER,
+    Plan,
+    PlanError,
+    check_window_fits,
+    create_epoch_settings,
+    create_plan,
+)
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
@@ -119,7 +126,8 @@ def describe_groups(plan: Plan) -> str:
 
 def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
     mesh, model_bytes = config.mesh, BYTES_PER_PARAMETER * config.model.parameter_count
-    cpu_memory, host_memory, gpu_memory = map(format_bytes, resources.estimate_memory_needs(config))
+    memory_needs = resources.estimate_memory_needs(config, create_epoch_settings(config, plan.exchange))
+    cpu_memory, host_memory, gpu_memory, _ = map(format_bytes, memory_needs)
     epoch_count = resources.get_epoch_count(config)
     topology = plan.exchange.topology
     fan_ins = topology.fan_ins

@@ -2,20 +2,28 @@
 
 from typing import NamedTuple
 
+import psutil
+
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import Plan
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.planner import Plan, create_epoch_settings
+from loom_mesh.cli.formatting import format_bytes
 from loom_mesh.exact.backends import select_backend
 from loom_mesh.exact.machine_limits import count_usable_cores, measure_available_memory_bytes
 from loom_mesh.learning.data.mirror_cache import SLOT_COUNT
 from loom_mesh.learning.data.shard_format import BLOCK_BYTES
 from loom_mesh.learning.data.urls import is_url
-from loom_mesh.learning.memory import estimate_memory
+from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.hyperparameters import count_coefficients
+from loom_mesh.learning.memory import estimate_memory, estimate_store
 from loom_mesh.storage.archive import MAX_REQUESTED_SNAPSHOT_COUNT
 from loom_mesh.storage.disk import MAX_INLINE_BLOB_BYTES
 from loom_mesh.storage.layout import EXTRA_HOLDER_SHARE, REPLICA_COUNT, StorageLayout
 
 _DEFAULT_EPOCH_COUNT = 10_000  # Stands for the length of a run without `final_epoch`.
 _INTERPRETER_BYTES = 300_000_000
+MEMORY_REMEDY = "close other programs, or use a machine or --device with more memory"
+_CUDA_RUNTIME_BYTES = 1_500_000_000  # The interpreter with PyTorch, Triton and the driver.
 # One more is the base of an audit, and a new snapshot is complete before an old one is deleted.
 _EXTRA_SNAPSHOT_COUNT = MAX_REQUESTED_SNAPSHOT_COUNT + 2
 # A longer run also keeps that of epoch 0, the bases of a pending audit and of the residuals, and two adopted ones.
@@ -34,12 +42,48 @@ class MemoryNeeds(NamedTuple):
     cpu_node_bytes: int
     gpu_node_host_bytes: int
     gpu_bytes: int
+    gpu_node_audit_bytes: int  # During an audit, in further memory of either kind, or else on the disk.
 
 
-def estimate_memory_needs(config: RunConfig) -> MemoryNeeds:
+def estimate_memory_needs(config: RunConfig, settings: EpochSettings) -> MemoryNeeds:
     estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
-    host_bytes = _INTERPRETER_BYTES + estimate.resident_host_bytes
-    return MemoryNeeds(host_bytes + estimate.recomputing_task_bytes, host_bytes, estimate.recomputing_task_bytes)
+    store = estimate_store(config.model, config.mesh.pipeline_depth, count_coefficients(settings))
+    return MemoryNeeds(
+        _INTERPRETER_BYTES + _estimate_cpu_learner_bytes(config),
+        _CUDA_RUNTIME_BYTES + store.node_bytes + store.working_bytes,
+        estimate.recomputing_task_bytes,
+        store.audit_bytes,
+    )
+
+
+class MemoryCheck(NamedTuple):
+    is_sufficient: bool
+    text: str
+
+
+def check_memory(genesis: Genesis, device: str) -> MemoryCheck:
+    """Compare the needs of a node on the backend named `device` with the memory that is free now."""
+    needs = estimate_memory_needs(genesis.config, create_epoch_settings(genesis.config, genesis.plan.exchange))
+    host_bytes, remark = measure_available_memory_bytes(), ""
+    pools = [("host", host_bytes, needs.cpu_node_bytes)]
+    if device == "cuda":
+        from loom_mesh.exact.cuda.backend import measure_free_bytes
+
+        host_bytes += psutil.Process().memory_info().rss  # The needs include the runtime that is loaded already.
+        pools = [("host", host_bytes, needs.gpu_node_host_bytes), ("GPU", measure_free_bytes(), needs.gpu_bytes)]
+        overflow_bytes = needs.gpu_node_audit_bytes - sum(available - required for _, available, required in pools)
+        if 0 < overflow_bytes <= needs.gpu_node_audit_bytes:
+            remark = f"; an audit keeps about {format_bytes(overflow_bytes)} on the disk"
+    text = "; ".join(
+        f"{format_bytes(available)} available on the {name}, about {format_bytes(required)} needed"
+        for name, available, required in pools
+    )
+    return MemoryCheck(all(available >= required for _, available, required in pools), text + remark)
+
+
+def _estimate_cpu_learner_bytes(config: RunConfig) -> int:
+    estimate = estimate_memory(config.model, config.training, config.mesh.pipeline_depth)
+    return estimate.resident_host_bytes + estimate.recomputing_task_bytes
 
 
 def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
@@ -63,7 +107,7 @@ def estimate_disk_bytes(config: RunConfig, plan: Plan, epoch_count: int) -> int:
 
 
 def select_worker_count(config: RunConfig, device: str, task_count: int) -> int:
-    return count_workers(estimate_memory_needs(config).cpu_node_bytes - _INTERPRETER_BYTES, device, task_count)
+    return count_workers(_estimate_cpu_learner_bytes(config), device, task_count)
 
 
 def count_workers(learner_bytes: int, device: str, task_count: int) -> int:

@@ -73,14 +73,19 @@ def release_device_memory() -> None:
         sys.modules["torch"].cuda.empty_cache()
 
 
-def select_backend(device: str = "auto", cpu_thread_count: int = 1) -> Backend:
-    """Return the backend for `device`. "auto" selects "cuda" where it is usable and "cpu" otherwise."""
+def resolve_device(device: str) -> str:
+    """Return a backend's name. "auto" selects "cuda" where it is usable and "cpu" otherwise."""
     if device not in DEVICES:
         raise DeviceError(f"{device=} must be one of {', '.join(DEVICES)}")
     if device == "auto":
-        device = "cpu" if _find_cuda_error() else "cuda"
-    elif device == "cuda" and (reason := _find_cuda_error()):
+        return "cpu" if _find_cuda_error() else "cuda"
+    if device == "cuda" and (reason := _find_cuda_error()):
         raise DeviceError(f"{device=} is unavailable: {reason}")
+    return device
+
+
+def select_backend(device: str = "auto", cpu_thread_count: int = 1) -> Backend:
+    device = resolve_device(device)
     if device == "cpu" and cpu_thread_count > 1:
         from loom_mesh.exact.threaded_backend import ThreadedBackend
 

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from loom_mesh.exact.formulas import MIN_MAGNITUDE, ROUNDING_OFFSET, Values, clip_values
 from loom_mesh.exact.interface import Backend, Tensor
+from loom_mesh.exact.streams import use_copy_stream
 
 Formula: TypeAlias = Callable[..., tuple[Values, ...]]
 # Both reduce each row to integers, so the order cannot matter. "maximum" compares the bits of non-negative floats.
@@ -69,6 +70,7 @@ _TRITON_KERNEL = f"""def run_kernel({{parameters}}, width):
     {{lines}}
 """
 _MAX_SCRATCH_LENGTH = 2**24
+_MIN_STREAMED_COPY_BYTES = 2**18
 _build_lock = threading.Lock()
 _scratch_buffers = threading.local()
 
@@ -201,13 +203,45 @@ def upload_tensor(backend: Backend, values: NDArray[Any]) -> Tensor:
     """Return `values` in the backend's memory, with their dtype. On a CPU, that is `values` itself."""
     if backend.name != "cuda":
         return values
-    import torch
-
-    return allocate_tensor(backend, values.shape, values.dtype.name).copy_(torch.from_numpy(values))
+    copy_tensor(values, result := allocate_tensor(backend, values.shape, values.dtype.name))
+    return result
 
 
 def download_tensor(values: Tensor) -> NDArray[Any]:
-    return values if isinstance(values, np.ndarray) else np.asarray(values.cpu())
+    if isinstance(values, np.ndarray):
+        return values
+    copy_tensor(values, result := np.empty(values.shape, get_dtype(values)))
+    return result
+
+
+def copy_tensor(source: Tensor, target: Tensor) -> None:
+    """Each is a tensor or a NumPy array. An array is free for other uses on return."""
+    if isinstance(source, np.ndarray) and isinstance(target, np.ndarray):
+        target[...] = source
+        return
+    import torch
+
+    is_download = isinstance(target, np.ndarray)
+    source, target = (torch.from_numpy(item) if isinstance(item, np.ndarray) else item for item in (source, target))
+    if source.is_cuda != target.is_cuda and source.nbytes >= _MIN_STREAMED_COPY_BYTES and source.is_contiguous():
+        with use_copy_stream():
+            target.copy_(source)
+    else:  # A blocking upload would wait for every queued kernel. The driver stages pageable memory before it returns.
+        target.copy_(source, non_blocking=not is_download)
+
+
+def get_dtype(values: Tensor) -> np.dtype[Any]:
+    return values.dtype if isinstance(values, np.ndarray) else np.dtype(str(values.dtype).removeprefix("torch."))
+
+
+def gather_elements(values: Tensor, indices: Tensor) -> NDArray[Any]:
+    """Return the entries of the flattened `values` at `indices`, which are in the same memory."""
+    return download_tensor(values.take(indices if isinstance(indices, np.ndarray) else indices.long()))
+
+
+def scatter_elements(target: Tensor, indices: Tensor, values: Tensor) -> None:
+    """Set the entries of the flattened `target` at distinct `indices`. `values` may be a number."""
+    target.reshape(-1)[indices if isinstance(indices, np.ndarray) else indices.long()] = values
 
 
 def map_elements(
@@ -220,6 +254,18 @@ def map_elements(
     tensors = [allocate_tensor(backend, operands[0].shape, item) if type(item) is str else item for item in outputs]
     _run_formula(backend, formula, operands, tensors, "store")
     return tensors
+
+
+def measure_row_maxima(backend: Backend, formula: Formula, operands: Sequence[Any]) -> Tensor:
+    """Return the float32 column of the largest result of `formula` in each row. No result may be negative."""
+    totals = allocate_tensor(backend, (len(operands[0]), 1), "int64")
+    totals[:] = 0
+    _run_formula(backend, formula, operands, [totals], "maximum")
+    if isinstance(totals, np.ndarray):
+        return totals.astype(np.int32).view(np.float32)
+    import torch
+
+    return totals.int().view(torch.float32)
 
 
 def scale_values(values: Values, row_scale: Values, column_scale: Values) -> Values:

@@ -6,7 +6,7 @@ peer supplied.
 
 import json
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -96,15 +96,18 @@ class CheckpointCodec:
                 raise CheckpointFormatError(f"tensor {name!r} has shape {arrays[name].shape}; expected {shape}")
             yield np.ascontiguousarray(arrays[name], _NUMPY_TYPES[dtype]).data.cast("B").toreadonly()
 
-    def decode_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
+    def decode_checkpoint(self, chunks: Iterable[bytes], store_array: Callable[[str, NDArray[Any]], Any]) -> Checkpoint:
+        """The checkpoint holds the result of `store_array(name, array)`, so its arrays need not coexist."""
         reader = _ChunkReader(chunks, self.byte_count)
         if reader.read_array("U8", (len(self._header),)).tobytes() != self._header:
             raise CheckpointFormatError(
                 f"checkpoint header does not match version {FORMAT_VERSION} and the run's shapes"
             )
-        arrays = {name: reader.read_array(dtype, shape) for name, (dtype, shape) in self._tensors.items()}
-        reader.verify_end()
-        for name, array in arrays.items():
+        arrays = {}
+        for name, (dtype, shape) in self._tensors.items():
+            array = reader.read_array(dtype, shape)
             if array.dtype.kind == "f" and not (np.isfinite(array) & (array > 0)).all():
                 raise CheckpointFormatError(f"checkpoint tensor {name!r} has values that are not finite and positive")
+            arrays[name] = store_array(name, array)
+        reader.verify_end()
         return Checkpoint(arrays.pop("epoch").item(), arrays)

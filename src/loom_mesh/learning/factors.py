@@ -23,12 +23,14 @@ from loom_mesh.exact.elementwise import (
 from loom_mesh.exact.formulas import MIN_MAGNITUDE, Values
 from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.exact.reductions import sum_axis
+from loom_mesh.exact.streams import reserve_workspace
 from loom_mesh.learning.hyperparameters import EARLY_STEP_COUNT
 from loom_mesh.learning.interface import Arrays
-from loom_mesh.learning.jobs import MapJobs, PendingJobs
+from loom_mesh.learning.jobs import MAX_PENDING_CALL_COUNT, MapJobs, PendingJobs
 from loom_mesh.learning.matrices import Axis, Matrix, list_axes, split_weights
 from loom_mesh.learning.model import Decoder
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.tensor_store import StoreTensor, load_tensor
 from loom_mesh.learning.weights import WeightView, expand_codes
 
 BASIS_SCALE = 2.0**12  # A basis is stored as integer multiples of its reciprocal.
@@ -40,6 +42,8 @@ MIN_RELATIVE_GAP = 0.25  # Eigenvalues that differ by less than this share of th
 MAX_ANGLE = 0.8  # In radians. One Newton-Schulz step can restore orthogonality after such a rotation.
 EIGENVALUE_FLOOR = 0.02  # All eigenvalues are relative to their mean.
 FIRST_ROTATION_COUNT = 16  # The first sample must take a basis all the way from the identity.
+_SPECTRUM_BLOCK_LENGTH = 8192  # Bounds the temporaries of a vocabulary's spectrum.
+_GPU_PENDING_CALL_COUNT = 3  # Each keeps a layer's inputs and output gradient alive.
 
 
 def create_factor(axis: Axis) -> dict[str, NDArray[Any]]:
@@ -49,10 +53,15 @@ def create_factor(axis: Axis) -> dict[str, NDArray[Any]]:
     return tensors
 
 
+def get_basis_spacing(length: int) -> int:
+    """Return the power of two that divides a basis's codes. It is about 4% of an entry, so that they compress."""
+    return max(1, 256 >> length.bit_length() // 2)
+
+
 def _load_basis(backend: Backend, codes: Tensor) -> Tensor:
     """The thread's next call overwrites the result."""
     basis = get_scratch_matrix(backend, "basis", codes.shape)
-    return map_elements(backend, expand_codes, (codes, 1 / BASIS_SCALE), basis)[0]
+    return map_elements(backend, expand_codes, (load_tensor(backend, codes, is_reused=True), 1 / BASIS_SCALE), basis)[0]
 
 
 def rotate_matrix(
@@ -89,8 +98,10 @@ def _encode_basis(basis: Values, correction: Values, spacing: Values) -> tuple[V
 
 
 class _FactorUpdate:
-    def __init__(self, backend: Backend, model: ModelConfig, tensors: Arrays, sample_index: int) -> None:
-        self._backend, self._tensors = backend, tensors
+    def __init__(
+        self, backend: Backend, model: ModelConfig, tensors: Arrays, sample_index: int, store_tensor: StoreTensor
+    ) -> None:
+        self._backend, self._tensors, self._store_tensor = backend, tensors, store_tensor
         weight, is_early = 1.5 / (sample_index + 1.5), sample_index < EARLY_STEP_COUNT
         self._spectrum_weight, self._rotation_weight = max(MIN_SAMPLE_WEIGHT, weight), max(MIN_ROTATION_WEIGHT, weight)
         self._rotation_count = max(1 + is_early, FIRST_ROTATION_COUNT // (3 * sample_index + 1))
@@ -113,7 +124,10 @@ class _FactorUpdate:
             samples = multiply(samples, basis)
         if axis not in self._rotated_axes:
             ones = backend.upload_array(np.ones((1, len(samples)), np.float32))
-            self.update_spectrum(axis, backend.download_array(multiply(ones, samples * samples, 2, WIDE_BITS))[0])
+            starts = range(0, axis.length, _SPECTRUM_BLOCK_LENGTH)
+            blocks = (samples[:, start : start + _SPECTRUM_BLOCK_LENGTH] for start in starts)
+            sums = [backend.download_array(multiply(ones, block * block, 2, WIDE_BITS))[0] for block in blocks]
+            self.update_spectrum(axis, np.concatenate(sums))
             return
         covariance = multiply(samples.T, samples)
         weight = self._rotation_weight * self.update_spectrum(axis, self._read_diagonal(covariance))
@@ -126,7 +140,7 @@ class _FactorUpdate:
                 covariance += multiply(change.T, covariance, WIDE_BITS, WIDE_BITS)
                 self._set_spectrum(axis, self._read_diagonal(covariance))
                 basis = _load_basis(backend, self._orthogonalize_basis(basis))
-        self.results[f"{axis.name}/basis"] = download_tensor(self._orthogonalize_basis(basis))
+        self.results[f"{axis.name}/basis"] = self._store_tensor(self._orthogonalize_basis(basis))
 
     def _compute_rotation(self, covariance: Tensor, spectrum: FloatArray) -> Tensor:
         """Return a rotation minus the identity: two terms of the exponential of the angles, whose norm is bounded."""
@@ -142,7 +156,7 @@ class _FactorUpdate:
         correction = self._backend.multiply_matrices(
             basis, self._replace_diagonal(gram, 1.0, self._read_diagonal(gram) - 1)
         )
-        spacing = float(max(1, 256 >> len(basis).bit_length() // 2))  # About 4% of an entry, so that it compresses.
+        spacing = float(get_basis_spacing(len(basis)))
         return map_elements(self._backend, _encode_basis, (basis, correction, spacing), "int16")[0]
 
     def _replace_diagonal(self, values: Tensor, weight: float, diagonal: FloatArray) -> Tensor:
@@ -159,23 +173,35 @@ class _FactorUpdate:
 
 
 def compute_factors(
-    decoder: Decoder, tensors: Arrays, tokens: IntegerArray, sample_index: int, map_jobs: MapJobs
+    decoder: Decoder,
+    tensors: Arrays,
+    tokens: IntegerArray,
+    sample_index: int,
+    map_jobs: MapJobs,
+    store_tensor: StoreTensor = download_tensor,
 ) -> Arrays:
     """Return the spectra and bases of `tensors` after `tokens`, the shared batch number `sample_index`."""
-    backend, matrices, pending_jobs = decoder.backend, split_weights(decoder.config), PendingJobs(map_jobs)
-    update = _FactorUpdate(backend, decoder.config, tensors, sample_index)
+    backend, matrices = decoder.backend, split_weights(decoder.config)
+    max_call_count = _GPU_PENDING_CALL_COUNT if backend.name == "cuda" else MAX_PENDING_CALL_COUNT
+    pending_jobs = PendingJobs(backend, map_jobs, max_call_count)
+    update = _FactorUpdate(backend, decoder.config, tensors, sample_index, store_tensor)
 
     def update_factors(axes: Sequence[Axis], samples: Tensor) -> None:
         """The columns of `samples` belong to each of `axes` in turn."""
-        (samples,) = map_elements(backend, _normalize_sample, (samples, 1 / measure_rms(backend, samples)), "float32")
-        for axis in axes:
-            update.update_factor(axis, samples[:, : axis.length])
-            samples = samples[:, axis.length :]
+        with reserve_workspace(backend, (len(samples) + 4 * decoder.config.width, samples.shape[1])):
+            scale = 1 / measure_rms(backend, samples)
+            (samples,) = map_elements(backend, _normalize_sample, (samples, scale), "float32")
+            for axis in axes:
+                update.update_factor(axis, samples[:, : axis.length])
+                samples = samples[:, axis.length :]
+            del samples
 
     def observe_linear(name: str, inputs: Tensor, gradient: Tensor) -> None:
         parts = matrices.get(name) or matrices["embedding"]
         axes = [parts[0].columns], [matrix.rows for matrix in parts]
         pending_jobs.start_jobs(update_factors, axes, (inputs, gradient))
+        if parts[0].rows.is_vocabulary:  # The gradient of the logits is the largest tensor of the pass.
+            pending_jobs.wait_for_jobs()
 
     def observe_gradient(name: str, gradient: Tensor) -> None:
         if (matrix := matrices[name][0]).role == "embedding":

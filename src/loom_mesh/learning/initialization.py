@@ -7,6 +7,7 @@ See journal/learning-tuning.md.
 """
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -63,34 +64,38 @@ def _add_match_attention(query: FloatArray, key: FloatArray, feature_count: int,
     query[channels, columns] = key[channels, columns + feature_count] = gain
 
 
-def _add_attention_patterns(model: ModelConfig, weights: dict[str, FloatArray]) -> None:
+def _add_attention_patterns(model: ModelConfig, weights: dict[str, FloatArray], layer: int | None) -> None:
+    """`weights` are those of `layer`, or those outside the layers."""
     features = np.arange(model.head_width // 4 * 2)
     copied_token_count = min(MAX_OFFSET, model.head_count) - 1
-    weights["embedding"][:, -(model.width // 8) :] = CONSTANT_VALUE
     predictions = features + len(features) * (copied_token_count + 1)
-    weights["embedding"][:, len(features) : predictions[-1] + 1] = 0
-    weights["head"][:, predictions] = weights["embedding"][:, features] * (COPY_LOGIT / COPY_GAIN / len(features))
-    for layer in range(model.layer_count):
-        name, output = f"layers.{layer}.query_key_value", weights[f"layers.{layer}.attention_output"]
-        queries, keys, values = (
-            weights[name][part.rows].reshape(-1, model.head_width, model.width) for part in model.weight_parts[name]
-        )
-        for head, query in enumerate(queries):
-            key_head = head * len(keys) // len(queries)
-            key, value = keys[key_head], values[key_head]
-            if layer == 1:
-                _add_match_attention(query, key, len(features), copied_token_count - key_head % copied_token_count)
-                value[features] = np.eye(len(features), model.width)
-                output[predictions, features + head * model.head_width] = COPY_GAIN / model.head_count
-            else:
-                _add_offset_attention(query, key, head % MAX_OFFSET + 1, model.rotary_base)
-            if layer == 0 and head < copied_token_count:
-                value[features] = np.eye(len(features), model.width)
-                output[features + len(features) * (head + 1), features + head * model.head_width] = 1
+    if layer is None:
+        weights["embedding"][:, -(model.width // 8) :] = CONSTANT_VALUE
+        weights["embedding"][:, len(features) : predictions[-1] + 1] = 0
+        weights["head"][:, predictions] = weights["embedding"][:, features] * (COPY_LOGIT / COPY_GAIN / len(features))
+        return
+    name, output = f"layers.{layer}.query_key_value", weights[f"layers.{layer}.attention_output"]
+    queries, keys, values = (
+        weights[name][part.rows].reshape(-1, model.head_width, model.width) for part in model.weight_parts[name]
+    )
+    for head, query in enumerate(queries):
+        key_head = head * len(keys) // len(queries)
+        key, value = keys[key_head], values[key_head]
+        if layer == 1:
+            _add_match_attention(query, key, len(features), copied_token_count - key_head % copied_token_count)
+            value[features] = np.eye(len(features), model.width)
+            output[predictions, features + head * model.head_width] = COPY_GAIN / model.head_count
+        else:
+            _add_offset_attention(query, key, head % MAX_OFFSET + 1, model.rotary_base)
+        if layer == 0 and head < copied_token_count:
+            value[features] = np.eye(len(features), model.width)
+            output[features + len(features) * (head + 1), features + head * model.head_width] = 1
 
 
-def create_initial_weights(model: ModelConfig, training: TrainingConfig) -> dict[str, FloatArray]:
-    weights = initialize_weights(model, training.seed)
+def _create_layer_weights(model: ModelConfig, training: TrainingConfig, layer: int | None) -> dict[str, FloatArray]:
+    prefix = "" if layer is None else f"layers.{layer}"
+    names = [name for name in model.weight_shapes if name.rpartition(".")[0] == prefix]
+    weights = initialize_weights(model, training.seed, names)
     # The tuned deviations and the patterns need an embedding that is far larger than the output layer.
     is_untied = not model.tie_embeddings
     for name, weight in weights.items():
@@ -102,10 +107,20 @@ def create_initial_weights(model: ModelConfig, training: TrainingConfig) -> dict
         and model.head_width >= MIN_HEAD_WIDTH
         and model.head_count > 1
     ):
-        _add_attention_patterns(model, weights)
+        _add_attention_patterns(model, weights, layer)
     for name, weight in weights.items():
         if weight.size >= MIN_ROUNDED_SIZE:
             spacing = clear_mantissa(np.float32(compute_initial_deviation(model, name) / LEVELS_PER_DEVIATION))
             weight += spacing * ROUNDING_OFFSET
             weight -= spacing * ROUNDING_OFFSET
     return weights
+
+
+def iterate_initial_weights(model: ModelConfig, training: TrainingConfig) -> Iterator[tuple[str, FloatArray]]:
+    """Create one layer at a time, so that a large model never exists in float32."""
+    for layer in (None, *range(model.layer_count)):
+        yield from _create_layer_weights(model, training, layer).items()
+
+
+def create_initial_weights(model: ModelConfig, training: TrainingConfig) -> dict[str, FloatArray]:
+    return dict.fromkeys(model.weight_shapes, np.empty(0, np.float32)) | dict(iterate_initial_weights(model, training))

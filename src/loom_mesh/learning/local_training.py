@@ -14,12 +14,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from loom_mesh.exact.elementwise import (
-    download_tensor,
+    allocate_tensor,
+    gather_elements,
     get_scratch_matrix,
     map_elements,
     measure_rms,
     round_to_codes,
     scale_values,
+    scatter_elements,
+    upload_tensor,
 )
 from loom_mesh.exact.formulas import Values, clip_values
 from loom_mesh.exact.interface import Backend, FloatArray, Tensor
@@ -29,6 +32,7 @@ from loom_mesh.learning.factors import rotate_matrix
 from loom_mesh.learning.hyperparameters import Hyperparameters, PrivateFormat, compute_power
 from loom_mesh.learning.interface import Arrays, Task
 from loom_mesh.learning.schedule import MatrixSchedule, Selection, compute_damping
+from loom_mesh.learning.tensor_store import StoreTensor, load_tensor
 from loom_mesh.learning.variance_codes import get_power_table
 from loom_mesh.learning.weights import MAX_CODE
 
@@ -42,7 +46,7 @@ class TaskContext(NamedTuple):
     backend: Backend
     base_tensors: Arrays
     task: Task
-    residual_tensors: Arrays  # Empty after a reset.
+    store_tensor: StoreTensor
     hyperparameters: Hyperparameters
     private_format: PrivateFormat
     step_count: int
@@ -98,17 +102,26 @@ def _compute_level_weights(decay: float, lead_weight: float, max_age: int) -> tu
 
 
 class MatrixTrainer:
-    """The residual stays in host memory. Only the sums that a task updates are in the backend's."""
+    """The residual stays in its store. Only the sums that a task has updated are in the backend's memory."""
 
-    def __init__(self, context: TaskContext, schedule: MatrixSchedule, rate: float) -> None:
-        """`rate` is the RMS of the change of the weights that one task's gradients cause."""
+    def __init__(self, context: TaskContext, schedule: MatrixSchedule, rate: float, residual_tensors: Arrays) -> None:
+        """`rate` is the RMS of the change of the weights that one task's gradients cause.
+
+        `residual_tensors` is empty after a reset.
+        """
         task, hyperparameters, name = context.task, context.hyperparameters, schedule.matrix.name
         self._context, self._schedule, self._name, self._rate = context, schedule, name, rate
-        self._previous = context.residual_tensors or dict.fromkeys(
-            (f"{name}/offset", f"{name}/error"), np.zeros(schedule.matrix.shape, context.private_format.dtype)
-        )
-        self._offset: Tensor = self._previous[f"{name}/offset"]
-        self._error: Tensor = self._previous[f"{name}/error"]
+        self._first_offset: Tensor = residual_tensors.get(f"{name}/offset")  # None stands for zeros.
+        self._offset: Tensor = self._first_offset
+        self._error: Tensor = residual_tensors.get(f"{name}/error")
+        self._sent_names = [
+            (f"{name}/sent_indices/{age}", f"{name}/sent/{age}") for age in range(1, context.pipeline_depth)
+        ]
+        self._sent = [
+            (residual_tensors[indices], residual_tensors[values])
+            for indices, values in self._sent_names
+            if indices in residual_tensors
+        ]
         self._momentum, self._momentum_decay = self._offset, 0.0
         # The first gradient also decays and clears both sums, which saves a pass over them.
         self._first_offset_decay = hyperparameters.offset_decay * bool(window.get_offset_age(task.epoch, task.group))
@@ -119,13 +132,17 @@ class MatrixTrainer:
     def compute_codes(self) -> Tensor:
         """Return the codes of the weights for the next step: the base's, moved by the offset with Nesterov momentum."""
         backend, tensors, (rows, columns, rms) = self._context.backend, self._context.base_tensors, self._damping
+        codes = load_tensor(backend, tensors[f"{self._name}/codes"])  # Deferred steps overwrite the scratch matrix.
         lag = self._momentum_decay * self._momentum_decay
-        operands = self._offset, self._offset_decay, self._momentum, lag, rows[:, None], columns[None]
+        offset = self._load_sum(self._offset)
+        momentum = offset if self._momentum is self._offset else self._load_sum(self._momentum)
+        operands = offset, self._offset_decay, momentum, lag, rows[:, None], columns[None]
         coefficients = get_scratch_matrix(backend, "coefficients", self._schedule.matrix.shape)
         map_elements(backend, _damp_offset, operands, coefficients)
         change = rotate_matrix(backend, tensors, self._schedule.matrix, coefficients, is_inverse=True)
+        del offset, momentum, operands, coefficients
         row_scales = self._rate / (self._context.private_format.task_rms * rms) / tensors[f"{self._name}/units"]
-        return map_elements(backend, _move_weights, (change, row_scales, tensors[f"{self._name}/codes"]), "int16")[0]
+        return map_elements(backend, _move_weights, (change, row_scales, codes), "int16")[0]
 
     def add_gradient(self, gradient: Tensor, is_last: bool) -> None:
         context, backend, forecast = self._context, self._context.backend, self._schedule.forecast
@@ -138,14 +155,17 @@ class MatrixTrainer:
         rows *= step_rms / measure_rms(backend, rotated[sample], rows[sample], columns)
         whitened = rotated, rows, columns, step_rms * MAX_GRADIENT_DEVIATIONS, max_code
         phases = np.arange(rotated.shape[1], dtype=np.int32)[None] % window.RESIDUAL_WINDOW_EPOCHS
-        sums = self._offset, self._offset_decay, self._error, self._error_decay, self._cleared_phases, phases
+        offset, error = self._load_sum(self._offset), self._load_sum(self._error)
+        if is_last and self._offset is self._first_offset:  # `finish_task` reads it too.
+            self._first_offset = offset
+        sums = offset, self._offset_decay, error, self._error_decay, self._cleared_phases, phases
         self._offset, self._error = map_elements(backend, _accumulate_both_sums, whitened + sums, dtype, dtype)
         self._offset_decay = self._error_decay = 1.0
         self._cleared_phases.fill(-1)
         if is_last or not context.hyperparameters.momentum:
             self._momentum = self._offset
         else:
-            operands = *whitened, self._momentum, self._momentum_decay
+            operands = *whitened, self._load_sum(self._momentum), self._momentum_decay
             (self._momentum,) = map_elements(backend, _accumulate_gradient, operands, dtype)
             self._momentum_decay = context.hyperparameters.momentum
 
@@ -153,14 +173,18 @@ class MatrixTrainer:
         """Take the selected coefficients out of both sums, whether or not the sketch will be merged."""
         context, hyperparameters, epoch = self._context, self._context.hyperparameters, self._context.task.epoch
         selection = self._schedule.select_coefficients(epoch)
-        offset, error = download_tensor(self._offset), download_tensor(self._error)
+        offset, error, indices = self._offset, self._error, upload_tensor(context.backend, selection.indices)
         offsets, errors, first_offsets = (
-            codes.take(selection.indices).astype(np.float32)
-            for codes in (offset, error, self._previous[f"{self._name}/offset"])
+            gather_elements(codes, indices).astype(np.float32)
+            for codes in (offset, error, self._load_sum(self._first_offset))
         )
         change = offsets - first_offsets * self._first_offset_decay
-        error.put(selection.indices, 0)
+        scatter_elements(error, indices, 0)
         tensors = self._track_sent_offsets(offset, selection, offsets)
+        tensors |= {
+            f"{self._name}/offset": context.store_tensor(offset),
+            f"{self._name}/error": context.store_tensor(error),
+        }
 
         max_age = min(epoch, window.RESIDUAL_WINDOW_EPOCHS)
         leads, deviations = _compute_level_weights(hyperparameters.residual_decay, hyperparameters.lead_weight, max_age)
@@ -168,36 +192,40 @@ class MatrixTrainer:
         sketch += errors + (offsets - errors) * hyperparameters.offset_share
         sketch /= self._schedule.predict_deviations(selection, deviations * context.private_format.task_rms)
         digest = hashlib.sha256((change + 0.0).astype("<f4").data).digest()
-        return MatrixResult(digest, sketch, tensors | {f"{self._name}/offset": offset, f"{self._name}/error": error})
+        return MatrixResult(digest, sketch, tensors)
 
-    def _track_sent_offsets(self, offset: NDArray[Any], selection: Selection, offsets: FloatArray) -> dict[str, Any]:
+    def _load_sum(self, codes: Any) -> Tensor:
+        backend = self._context.backend
+        if codes is None:
+            codes = allocate_tensor(backend, self._schedule.matrix.shape, self._context.private_format.dtype)
+            codes[...] = 0
+        return load_tensor(backend, codes)
+
+    def _track_sent_offsets(self, offset: Tensor, selection: Selection, offsets: FloatArray) -> dict[str, Any]:
         """Return what is in flight, by age. It leaves `offset` when the next base includes its epoch.
 
         `offsets` are the selected entries of `offset`, and lose what is in flight, so that nothing is sent twice.
         """
         context, hyperparameters = self._context, self._context.hyperparameters
-        names = [
-            (f"{self._name}/sent_indices/{age}", f"{self._name}/sent/{age}") for age in range(1, context.pipeline_depth)
+        in_flight: list[tuple[Any, NDArray[Any]]] = [
+            (indices, np.asarray(values) * hyperparameters.offset_decay)
+            for indices, values in self._sent
+            if self._first_offset_decay
         ]
-        in_flight: list[tuple[NDArray[Any], NDArray[Any]]] = [
-            (self._previous[indices], self._previous[values] * hyperparameters.offset_decay)
-            for indices, values in names
-            if indices in self._previous and self._first_offset_decay
-        ]
+        selected = selection.indices.astype(self._schedule.matrix.index_dtype)
         frequent = np.flatnonzero(selection.levels < (context.pipeline_depth - 1).bit_length())
-        for indices, values in in_flight:
-            if len(indices):
-                positions = indices.searchsorted(selection.indices[frequent]) % len(indices)
-                offsets[frequent] -= values[positions] * (indices[positions] == selection.indices[frequent])
-        in_flight.insert(0, (selection.indices.copy(), offsets * hyperparameters.removed_share))
+        for stored_indices, values in in_flight:
+            if len(indices := np.asarray(stored_indices)):
+                positions = indices.searchsorted(selected[frequent]) % len(indices)
+                offsets[frequent] -= values[positions] * (indices[positions] == selected[frequent])
+        in_flight.insert(0, (context.store_tensor(selected), offsets * hyperparameters.removed_share))
         if len(in_flight) == context.pipeline_depth:
-            indices, values = in_flight.pop()
-            offset.put(
-                indices,
-                round_to_codes(offset.take(indices) - values, context.private_format.max_code).astype(offset.dtype),
-            )
+            stored_indices, values = in_flight.pop()
+            indices, (dtype, max_code, _) = load_tensor(context.backend, stored_indices), context.private_format
+            codes = round_to_codes(gather_elements(offset, indices) - values, max_code).astype(dtype)
+            scatter_elements(offset, indices, upload_tensor(context.backend, codes))
         return {
             name: array
-            for pair, arrays in zip(names, in_flight, strict=False)
-            for name, array in zip(pair, arrays, strict=True)
+            for names, (indices, values) in zip(self._sent_names, in_flight, strict=False)
+            for name, array in zip(names, (indices, context.store_tensor(values)), strict=True)
         }

@@ -1,6 +1,7 @@
 """A Llama-style decoder and its backward pass, written once over the backend interface."""
 
-from collections.abc import Callable, Iterator, Mapping
+import contextlib
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import TypeAlias
 
 import numpy as np
@@ -10,7 +11,9 @@ from loom_mesh.exact.formulas import MAX_REDUCTION_LENGTH, OPERAND_BITS, SUM_BIT
 from loom_mesh.exact.interface import Backend, Backward, FloatArray, FusedFeedForward, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.exact.rotary import build_rotary_tables
+from loom_mesh.learning.gradient_sums import GradientSum, add_to_sum, complete_sum
 from loom_mesh.learning.model_config import ModelConfig, check_weight_shapes
+from loom_mesh.learning.weights import WeightView
 
 Weights: TypeAlias = Mapping[str, Tensor]
 GradientConsumer: TypeAlias = Callable[[str, Tensor], None]  # (weight name, gradient)
@@ -20,12 +23,15 @@ INITIAL_WEIGHT_BOUND = 0.035  # A standard deviation of 0.02.
 EVALUATION_TOKEN_COUNT = 512  # Tokens per forward pass of compute_loss; bounds its memory.
 
 
-def initialize_weights(config: ModelConfig, seed: int | bytes) -> dict[str, FloatArray]:
+def initialize_weights(
+    config: ModelConfig, seed: int | bytes, names: Container[str] | None = None
+) -> dict[str, FloatArray]:
     return {
         name: np.ones(shape, np.float32)
         if len(shape) == 1
         else generate_uniform(seed, name, shape) * INITIAL_WEIGHT_BOUND
         for name, shape in config.weight_shapes.items()
+        if names is None or name in names
     }
 
 
@@ -94,12 +100,16 @@ class Decoder:
         *,
         micro_batch_size: int | None = None,
         observe_linear: LinearObserver | None = None,
+        has_narrow_sums: bool = False,
+        reserve_activations: Callable[[], contextlib.AbstractContextManager[object]] = contextlib.nullcontext,
     ) -> float:
         """Pass each gradient to `consume_gradient` as soon as it is complete, and return the loss.
 
         The consumer may update that weight in place, so the gradients need not coexist in memory. With a
         `micro_batch_size`, that many sequences run at a time and their gradients are added in order. This takes one
-        accumulator per weight and changes the bits, so replicas must use the same value.
+        accumulator per weight and changes the bits, so replicas must use the same value. The same holds for
+        `has_narrow_sums`, which gives the accumulators of matrices 16 bits. Each micro-batch runs within
+        `reserve_activations()`.
         """
         self._validate_inputs(weights, tokens)
         micro_batch_size = len(tokens) if micro_batch_size is None else min(micro_batch_size, len(tokens))
@@ -108,9 +118,15 @@ class Decoder:
             raise ValueError(f"{micro_batch_size=} must be between 1 and {max_size} sequences")
         batches = list(_split_batch(tokens, micro_batch_size))
         totals: dict[str, Tensor] = {}
+        narrow_totals: dict[str, GradientSum] = {}
         probabilities: list[Tensor] = []
 
         def accumulate_gradient(name: str, gradient: Tensor) -> None:
+            if has_narrow_sums and gradient.ndim == 2 and len(probabilities) < len(batches):
+                narrow_totals[name] = add_to_sum(self.backend, narrow_totals.get(name), gradient)
+                return
+            if name in narrow_totals:
+                gradient = complete_sum(self.backend, narrow_totals.pop(name), gradient)
             if name in totals:
                 gradient += totals.pop(name)
             if len(probabilities) < len(batches):
@@ -120,9 +136,11 @@ class Decoder:
 
         graph = _Graph(self, weights, accumulate_gradient, observe_linear, not self.recompute_activations)
         for batch in batches:
-            batch_probabilities, backpropagate = graph.apply_model(batch, 1.0 / tokens[:, 1:].size)
-            probabilities.append(batch_probabilities)
-            backpropagate()
+            with reserve_activations():
+                batch_probabilities, backpropagate = graph.apply_model(batch, 1.0 / tokens[:, 1:].size)
+                probabilities.append(batch_probabilities)
+                backpropagate()
+                del backpropagate  # It holds the gradient of the embeddings.
         return float(self._download_losses(probabilities).mean())
 
     def _create_forward_graph(self, weights: Weights, tokens: IntegerArray) -> "_Graph":
@@ -142,7 +160,8 @@ class Decoder:
             )
         if tokens.min() < 0 or tokens.max() >= vocabulary_size:
             raise ValueError(f"tokens range from {tokens.min()} to {tokens.max()}, outside {vocabulary_size=}")
-        check_weight_shapes(self._weight_shapes, weights)
+        if not (isinstance(weights, WeightView) and weights.model == self.config):  # A lookup would expand the weight.
+            check_weight_shapes(self._weight_shapes, weights)
 
 
 def _split_batch(tokens: IntegerArray, sequence_count: int) -> Iterator[IntegerArray]:

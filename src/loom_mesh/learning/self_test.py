@@ -13,6 +13,7 @@ from loom_mesh.exact.interface import Backend, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.data.synthetic import SyntheticDataset
 from loom_mesh.learning.epoch_settings import EpochSettings
+from loom_mesh.learning.gradient_sums import add_to_sum, complete_sum
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.model import Decoder, initialize_weights
 from loom_mesh.learning.model_config import ModelConfig
@@ -83,6 +84,13 @@ def _convert_to_integers(backend: Backend) -> Iterator[Tensor]:
         yield codes * backend.upload_array(np.array([measure_rms(backend, codes)], np.float32))
 
 
+def _add_narrow_sums(backend: Backend) -> Iterator[Tensor]:
+    gradients = [backend.upload_array(generate_uniform(index, "gradient", (3, 1100))) for index in range(3)]
+    yield complete_sum(
+        backend, add_to_sum(backend, add_to_sum(backend, None, gradients[0]), gradients[1]), gradients[2]
+    )
+
+
 _ALIGNED_MODEL = ModelConfig(width=64, hidden_width=128, layer_count=1, head_count=2)
 # Two attention blocks, the wide logit gradient, and no axis that is a multiple of a vector length.
 _UNALIGNED_MODEL = ModelConfig(
@@ -95,6 +103,7 @@ KNOWN_ANSWERS = (
     KnownAnswer("learner", _run_learner, "2c4fe714665400e2"),
     KnownAnswer("subnormal numbers and overflow", _compute_special_values, "768469648a22a4bc"),
     KnownAnswer("integer storage", _convert_to_integers, "7f2e6d26a3270094"),
+    KnownAnswer("16-bit sums", _add_narrow_sums, "61d02b2ab091bf24"),
 )
 
 

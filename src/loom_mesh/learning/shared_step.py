@@ -6,16 +6,15 @@ quotient is clipped, so the size of a step is bounded whatever the delta holds.
 
 import functools
 import math
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numba import types
-from numpy.typing import NDArray
 
 from loom_mesh.exact.cpu.compiler import INDICES, compile_kernel
-from loom_mesh.exact.elementwise import download_tensor, get_scratch_matrix, map_elements, round_to_codes, upload_tensor
+from loom_mesh.exact.elementwise import get_scratch_matrix, map_elements, round_to_codes, scatter_elements
 from loom_mesh.exact.formulas import Values, clear_mantissa
-from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray
+from loom_mesh.exact.interface import Backend, FloatArray, IntegerArray, Tensor
 from loom_mesh.exact.random_numbers import generate_uniform
 from loom_mesh.learning.checkpoint import LEVEL_COUNT
 from loom_mesh.learning.factors import EIGENVALUE_FLOOR, rotate_matrix
@@ -23,6 +22,7 @@ from loom_mesh.learning.hyperparameters import Hyperparameters, compute_power
 from loom_mesh.learning.interface import Arrays, Checkpoint
 from loom_mesh.learning.matrices import Matrix
 from loom_mesh.learning.schedule import FACTORS, MatrixSchedule, Selection, compute_damping, multiply_factors
+from loom_mesh.learning.tensor_store import StoreTensor, load_tensor
 from loom_mesh.learning.variance_codes import VarianceCodes, encode_variances
 from loom_mesh.learning.weights import MAX_CODE
 
@@ -100,15 +100,42 @@ def _step_weights(
     return (round_to_codes(target + noise, (MAX_CODE + 1.0) / spacing - 1.0) * spacing,)
 
 
-def step_matrix(
-    backend: Backend,
+class WeightStep(NamedTuple):
+    """The change of one matrix's codes by one delta."""
+
+    matrix: Matrix
+    bases: Arrays
+    indices: Tensor  # Of the selected coefficients.
+    values: Tensor
+    row_scales: Values
+    decay: float
+    spacings: FloatArray
+    noise: FloatArray  # For each row, then each column.
+
+    def store_operands(self, store_tensor: StoreTensor) -> "WeightStep":
+        indices = store_tensor(self.indices.astype(self.matrix.index_dtype))
+        return self._replace(indices=indices, values=store_tensor(self.values))
+
+    def apply_to_codes(self, backend: Backend, codes: Tensor) -> Tensor:
+        coefficients = get_scratch_matrix(backend, "coefficients", self.matrix.shape)
+        coefficients[...] = 0
+        scatter_elements(coefficients, load_tensor(backend, self.indices), load_tensor(backend, self.values))
+        change = rotate_matrix(backend, self.bases, self.matrix, coefficients, is_inverse=True)
+        del coefficients
+        row_count = self.matrix.rows.length
+        operands = change, self.row_scales, codes, self.decay, self.spacings
+        noise = self.noise[:row_count, None], self.noise[None, row_count:]
+        return map_elements(backend, _step_weights, operands + noise, "int16")[0]
+
+
+def compute_step(
     parent: Checkpoint,
     delta: MatrixDelta,
     hyperparameters: Hyperparameters,
     rate: float,
     decay: float,
-) -> dict[str, NDArray[Any]]:
-    """Return the matrix's new codes and moments. `rate` is the RMS of a full step, and `decay` the weights' decay."""
+) -> tuple[WeightStep, FloatArray]:
+    """Return the matrix's step and new moments. `rate` is the RMS of a full step, and `decay` the weights' decay."""
     (schedule, selection, values, confidences), matrix = delta, delta.schedule.matrix
     sizes = _compute_level_sizes(min(parent.epoch + 1, 1 << LEVEL_COUNT), hyperparameters.period_exponent)
     square_sum = math.fsum(np.bincount(selection.levels, None, LEVEL_COUNT) * (sizes * sizes))
@@ -134,17 +161,11 @@ def step_matrix(
     row_factors, column_factors, damping_rms = schedule.compute_damping_factors(hyperparameters.damping_variance)
     values = values.clip(-MAX_DEVIATIONS, MAX_DEVIATIONS) * confidences * sizes.take(levels)
     values *= compute_damping(multiply_factors(row_factors, rows, column_factors, columns), 1.0)
-    coefficients = get_scratch_matrix(backend, "coefficients", matrix.shape)
-    coefficients[...] = 0
-    coefficients.reshape(-1)[indices] = upload_tensor(backend, values)
-    change = rotate_matrix(backend, parent.tensors, matrix, coefficients, is_inverse=True)
 
     code_rates = rate / parent.tensors[f"{matrix.name}/units"]
     row_scales = code_rates * (math.sqrt(math.prod(matrix.shape) / max(1, square_sum)) / damping_rms)
     spacings = clear_mantissa(code_rates * GRID_SHARE).clip(1, 256)
     noise = generate_uniform(parent.epoch, matrix.name, (sum(matrix.shape),))
-    operands = change, row_scales, parent.tensors[f"{matrix.name}/codes"], decay, spacings
-    (codes,) = map_elements(
-        backend, _step_weights, (*operands, noise[:row_count, None], noise[None, row_count:]), "int16"
-    )
-    return {f"{matrix.name}/codes": download_tensor(codes), f"{matrix.name}/moments": statistics}
+    basis_names = (f"{axis.name}/basis" for axis in (matrix.rows, matrix.columns) if axis.has_basis)
+    bases = {name: parent.tensors[name] for name in basis_names}
+    return WeightStep(matrix, bases, indices, values, row_scales, decay, spacings, noise), statistics

@@ -13,6 +13,7 @@ from loom_mesh.exact.numpy_backend import NumpyBackend
 from loom_mesh.learning.hyperparameters import get_width_scale
 from loom_mesh.learning.matrices import Matrix, split_weights
 from loom_mesh.learning.model_config import ModelConfig
+from loom_mesh.learning.tensor_store import load_tensor
 
 MAX_CODE = 32767.0
 MAX_WEIGHT = 1023.0
@@ -40,13 +41,17 @@ class WeightView(Mapping[str, Tensor]):
     """The weights in `tensors`. Each lookup converts one to float32, so a large model never exists in that type."""
 
     def __init__(self, model: ModelConfig, backend: Backend, tensors: Mapping[str, Tensor]) -> None:
-        self._matrices, self._backend, self._tensors = split_weights(model), backend, tensors
+        self.model, self.tensors = model, tensors
+        self._matrices, self._backend = split_weights(model), backend
 
     def __getitem__(self, name: str) -> Tensor:
         last = self._matrices[name][-1]
         weight = allocate_tensor(self._backend, (last.row_range.stop, last.columns.length), "float32")
         for matrix in self._matrices[name]:
-            operands = self._tensors[f"{matrix.name}/codes"], self._tensors[f"{matrix.name}/units"]
+            operands = (
+                load_tensor(self._backend, self.tensors[f"{matrix.name}/codes"]),
+                self.tensors[f"{matrix.name}/units"],
+            )
             map_elements(self._backend, expand_codes, operands, weight[matrix.row_range])
         return weight[0] if last.role == "gain" else weight
 

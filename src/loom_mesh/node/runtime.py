@@ -18,7 +18,8 @@ from loom_mesh.api.server import serve_api
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.admission import Ticket
-from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.errors import ChainError
@@ -180,7 +181,7 @@ class _NodeProcess:
                 keeps_history=options.keeps_history,
                 known_checkpoint=(known.epoch, known.block_hash) if (known := self._known_mesh) else None,
             )
-            learner = components.learner or self._create_learner(rules.genesis.config)
+            learner = components.learner or self._create_learner(rules.genesis)
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
             cleanup.callback(gc.unfreeze)
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
@@ -220,9 +221,11 @@ class _NodeProcess:
     def get_requested_stop(self) -> StopReason | None:
         return self._stop_reason if self._is_leaving or self._stop_reason == StopReason.SIGNAL else None
 
-    def _create_learner(self, config: RunConfig) -> Learner:
-        options, cache_path = self._options, self._directory.mirror_cache_path
-        return create_learner(config, options.data_location, options.device, options.thread_count, cache_path)
+    def _create_learner(self, genesis: Genesis) -> Learner:
+        options, config = self._options, genesis.config
+        machine = options.device, options.thread_count, self._directory.mirror_cache_path
+        settings = create_epoch_settings(config, genesis.plan.exchange)
+        return create_learner(config, options.data_location, *machine, settings=settings)
 
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:

@@ -11,7 +11,7 @@ import statistics
 import threading
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from loom_mesh.api.status import MAX_IDLE_EPOCH_COUNT
@@ -74,6 +74,10 @@ class _Computation:
     update: Update | None = None
     tick_time: float = math.inf
     is_storing: bool = False
+
+    def is_final(self) -> bool:
+        """Whether the result will replace the previous residual. A replaced base cancels before it is finalized."""
+        return self.tentative_task_id is None and not self.cancellation.is_set()
 
 
 class Trainer:
@@ -189,6 +193,7 @@ class Trainer:
                 base = tip or self._old_tips.read_tip(base_epoch)
                 self._old_tips.tip = None if task_id else base  # If the next task is late, its base costs one delta.
                 task = create_task(base.state, step.epoch, step.group, computation.cancellation.is_set)
+                task = replace(task, can_release_residual=computation.is_final)
                 return self._learner.compute_update(base.checkpoint, task, residual)
             except (TaskCancelledError, ChainError, DataError, DataUnavailableError) as error:
                 return error.with_traceback(None)
@@ -324,7 +329,8 @@ class Trainer:
             options = [(change_start, change_start)]
             if self._local.node_id in assignment.era.get_attesters(group):
                 options.insert(0, (sketch_start, sketch_start))
-            if finished and self._residual and finished.group == group and finished.epoch >= sketch_start:
+            has_residual = self._residual and not self._residual.is_released
+            if finished and has_residual and finished.group == group and finished.epoch >= sketch_start:
                 options.insert(0, (finished.first_epoch, finished.epoch + 1))
             for first_epoch, epoch in options:
                 if self._can_catch_up(epoch, assignment, is_continued=first_epoch < epoch):
