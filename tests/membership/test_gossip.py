@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import GUARANTEED_SHARE, TOTAL_QUOTA, OperationGossip
 from loom_mesh.membership.routine_rate import TARGET_SHARE, RoutineRate
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -107,6 +108,31 @@ def test_authors_own_copy_climbs_although_a_source_has_passed_the_operation_down
         deliver_operations(simulation, sender, leaf, [presence])
     simulation.advance_time(15)
     assert all(presence in list_forwarded(get_core(simulation, node), Presence) for node in range(16) if node != parent)
+
+
+@pytest.mark.slow
+def test_backlog_is_not_spread_again_while_default_blocks_take_none_of_it(monkeypatch):
+    simulation, sent_bytes, push_operation = start_mesh(), Counter(), OperationGossip._push_operation
+
+    def count_bytes(gossip, item, node_ids, *arguments):
+        copy_count = isinstance(item.operation, Presence) * len(set(node_ids) - item.holders)
+        sent_bytes[gossip._local.state.epoch] += copy_count * len(msgspec.msgpack.encode(item.operation))
+        push_operation(gossip, item, node_ids, *arguments)
+
+    monkeypatch.setattr(OperationGossip, "_push_operation", count_bytes)
+    with monkeypatch.context() as patch:
+        patch.setattr(Consensus, "sign_template", lambda *_: None)
+        patch.setattr(Consensus, "_send_proposal", lambda *_: None)
+        for host in simulation.hosts:
+            host.process.core.membership.update_profile(prepared_epoch=7)
+        assert simulation.run_to_epoch(11)
+    chain = simulation.monitor.chain
+    first_epoch = min(epoch for epoch, block in chain.items() if not block.entry.block.beacon_signature)
+    assert first_epoch <= 6 and not any(chain[epoch].entry.body for epoch in range(first_epoch, 12))
+    assert sum(sent_bytes[epoch] for epoch in range(first_epoch + 1, 11)) < 0.5 * sent_bytes.total()
+    assert sent_bytes.total() < 1.5 * 16 * 16 * len(msgspec.msgpack.encode(create_presence(simulation, 0)))
+    assert simulation.run_to_epoch(18)
+    assert all(account.profile.prepared_epoch == 7 for account in simulation.monitor.latest_state.accounts)
 
 
 @pytest.mark.parametrize(("node_count", "body_bytes"), [(512, 1400), (4000, 2900)])

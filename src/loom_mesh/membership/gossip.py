@@ -10,7 +10,7 @@ The rest waits for a draw in the next epoch, so sending first blocks nobody.
 
 import functools
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -19,7 +19,17 @@ import msgspec
 from loom_mesh.chain.absence import find_cancelled_misses
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
-from loom_mesh.chain.records import Body, Declaration, Operation, Presence, QuorumOperation, Receipt
+from loom_mesh.chain.records import (
+    Absence,
+    Attendance,
+    Body,
+    Declaration,
+    Departure,
+    Operation,
+    Presence,
+    QuorumOperation,
+    Receipt,
+)
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
@@ -44,7 +54,7 @@ from loom_mesh.overlay.timers import Timers
 DUPLICATE_EPOCHS = 2  # After this many blocks, a second copy of an operation is a repetition and spreads again.
 GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
 # Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
-TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.15, 1.1, 1 / 6
+TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.0, 1.0, 1 / 6
 HONEST_ROOT_COUNT = 5  # Of eight, if all attackers are public.
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
@@ -56,6 +66,8 @@ ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about on
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 MAX_SPREAD_EPOCHS = 0.5  # Bounds the time for which a leader holds an operation before it names it.
 SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
+
+RemovalOperation = Attendance | Absence | Departure  # They lower the quorum, so they have quotas of their own.
 
 
 @dataclass
@@ -106,7 +118,8 @@ class OperationGossip:
         self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
         self._scheme = FailureCounter(local.rules.scheme)
         self._editor: StateEditor | None = None  # The pending state with the forwarded operations.
-        self._quota, self._climbing_quota, self._uploaded_bytes = _Quota(), _Quota(), 0
+        self._quotas = defaultdict[bool, _Quota](_Quota)  # By whether they are for `RemovalOperation`.
+        self._climbing_quotas, self._uploaded_bytes = defaultdict[bool, _Quota](_Quota), 0
         self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
         self._offers: dict[int, dict[bytes, None]] = {}  # The announced ids that this node lacks, by peer.
         self._offer_counts: Counter[int] = Counter()
@@ -115,14 +128,24 @@ class OperationGossip:
         self._omission_count = self._routine_bytes = self._surplus_request_count = 0
         self.routine_rate = RoutineRate(local.plan.body_bytes)
 
-    def handle_finalization(self, local: LocalState) -> None:
-        self.routine_rate.record_epoch(self._routine_bytes, self._quota.count_bytes(), len(local.state.registry))
-        self._routine_bytes = self._surplus_request_count = 0
-        self._local, first_epoch = local, local.state.epoch - RETAINED_EPOCH_COUNT
+    def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
+        """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
+        self._local, self._editor, now = local, None, self._outbox.time()
+        self.routine_rate.record_epoch(
+            self._routine_bytes, self._quotas[False].count_bytes(), len(local.state.registry)
+        )
+        self._quotas.clear()
+        self._climbing_quotas.clear()
+        if has_failed_round:
+            self._get_editor()
+            for item in self._forwarded.values():
+                if item.is_pending and not isinstance(item.operation, RemovalOperation):
+                    item.epoch += 1
+                    self._charge_quotas(item.operation, item.is_climbing)
+        first_epoch = local.state.epoch - RETAINED_EPOCH_COUNT
         self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
         self._waiting.handle_finalization()
-        self._quota, self._climbing_quota, self._uploaded_bytes = _Quota(), _Quota(), 0
-        self._editor, now = None, self._outbox.time()
+        self._editor, self._uploaded_bytes, self._routine_bytes, self._surplus_request_count = None, 0, 0, 0
         self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
         self._forgers.clear()
         self._offer_counts.clear()
@@ -243,19 +266,14 @@ class OperationGossip:
         if known and local.state.epoch < known.epoch + DUPLICATE_EPOCHS:
             self._record_duplicate(known, sender)
         elif not self._has_recent_version(operation):
-            operation_class, quotas = (
-                _classify_operation(self._get_pending_state(), operation),
-                self._list_quotas(sender),
-            )
+            operation_class = _classify_operation(self._get_pending_state(), operation)
+            quotas = self._list_quotas(isinstance(operation, RemovalOperation), not self._is_above(sender))
             if not all(quota.has_room(operation_class, share * local.plan.body_bytes) for quota, share in quotas):
                 return False
             self._get_editor()
             failure_count = self._scheme.failure_count
             if known.is_pending if known else self._apply_operation(sender_key, operation):
-                byte_count = len(msgspec.msgpack.encode(operation))
-                for quota, _ in quotas:
-                    quota.add_bytes(operation_class, byte_count)
-                self._routine_bytes += byte_count * is_routine(local.state, operation)
+                self._charge_quotas(operation, not self._is_above(sender))
                 self._spread_operation(operation, sender, operation_class == SUSPECT_CLASS and sender == local.node_id)
             elif self._scheme.failure_count > failure_count and sender != local.node_id:
                 self._forgers.add(sender_key)
@@ -265,9 +283,15 @@ class OperationGossip:
         self._waiting.remove_operation(sender_key, operation)
         return True
 
-    def _list_quotas(self, sender: int | None) -> list[tuple[_Quota, float]]:
-        climbing = [] if self._is_above(sender) else [(self._climbing_quota, self._compute_climbing_quota())]
-        return [(self._quota, TOTAL_QUOTA), *climbing]
+    def _list_quotas(self, is_removal: bool, is_climbing: bool) -> list[tuple[_Quota, float]]:
+        climbing = [(self._climbing_quotas[is_removal], self._compute_climbing_quota())] if is_climbing else []
+        return [(self._quotas[is_removal], TOTAL_QUOTA), *climbing]
+
+    def _charge_quotas(self, operation: Operation, is_climbing: bool) -> None:
+        byte_count, state = len(msgspec.msgpack.encode(operation)), self._get_pending_state()
+        for quota, _ in self._list_quotas(isinstance(operation, RemovalOperation), is_climbing):
+            quota.add_bytes(_classify_operation(state, operation), byte_count)
+        self._routine_bytes += byte_count * is_routine(state, operation)
 
     def _record_duplicate(self, item: _Forwarded, sender: int | None) -> None:
         """A hostile source could pass an operation only downward, so that its author's own copy would not climb."""
@@ -366,7 +390,8 @@ class OperationGossip:
         now, known_ids = self._outbox.time(), set(map(derive_operation_id, self.list_operations()))
         offered = [key for key in self._offers.pop(node_id) if key not in known_ids]
         if any(
-            quota.count_bytes() >= share * self._local.plan.body_bytes for quota, share in self._list_quotas(node_id)
+            quota.count_bytes() >= share * self._local.plan.body_bytes
+            for quota, share in self._list_quotas(False, not self._is_above(node_id))
         ):
             offered = offered[: min(1, MAX_SURPLUS_REQUEST_COUNT - self._surplus_request_count)]
             self._surplus_request_count += len(offered)

@@ -126,7 +126,7 @@ class Lifecycle:
             payload_bytes=services.exchange.payload_bytes,
         )
         self._network.handle_finalization(is_live)
-        services.membership.handle_finalization(local)
+        services.membership.handle_finalization(local, certificate.topic.index)
         services.tickets.local = local
         services.sync.handle_finalization(local)
         services.consensus.handle_finalization(local, certificate)
