@@ -34,9 +34,23 @@ and stays for 384 epochs after its removal. A model of 1.3B parameters does not 
 | `Presence` | 67 |
 | `Departure`, for all leavers of an epoch | 59 |
 
-With the benchmark's mix of four new keys to six returns, a replaced node costs about 250 bytes. A `Join` did not shrink: 288 of its bytes
+With the benchmark's mix of four new keys to six returns, a replaced node costs 250 to 320 bytes (two simulated runs, the second
+with more replaced attackers), so the body of 4,000 nodes is nearly full at 25 s an epoch. A `Join` did not shrink: 288 of its bytes
 are two keys and three signatures. Without the transport signature, a joiner could take another's transport key. An aggregate of the
 two BLS signatures would save 48 bytes, but light clients need one of them as the possession proof, and the admission id needs the other.
+
+## Time until a node votes and trains
+
+`python -m benchmarks.churn scenarios/benchmark-64.toml --epochs 576 --seed 3`, simulated: 62 to 64 nodes stayed registered, and 99.6% of the updates merged.
+
+| Start | Count | First vote: median, worst | First task: median, worst |
+|---|---|---|---|
+| With a snapshot | 11 | 428 s, 641 s | 462 s, 884 s |
+| With deltas only | 24 | 59 s, 239 s | 300 s, 750 s |
+
+Servers supply a newcomer about 8 kB/s beside the exchange. The first task then waits up to 64 epochs for its group's offset window. A newcomer could
+join the group whose window starts next, but it attests nothing in this era, so that would only gain it 2.5% of its credit (calculated).
+The long waits of members had [three causes](bugs/request-timeout-after-outage.md), which this run still had.
 
 ## CPU
 

@@ -45,6 +45,15 @@ the lower threshold at any count. The rule therefore keeps a margin: 99% of the 
 Eras of 128 and 192 epochs differ by under 4%. With 256, 64 groups of 4,000 nodes attest 94% instead of 100%, and `S` falls by 6%. The
 notice costs too: candidates are 35 or 51 epochs old when their era starts.
 
+Simulated with the benchmarks' faults, from epoch 14 on. The first column sets the earlier group count, with a threshold one below the earlier one.
+
+| Nodes, epochs | Earlier groups | Scheduled draws | Gain |
+|---|---|---|---|
+| 64, 48; two seeds | 3: 534 and 524 tokens/s | 4: 706 and 667 tokens/s | 30% |
+| 256, 32; one seed | 6: 1,101 tokens/s | 10: 1,698 tokens/s | 54% |
+
+That exceeds the calculation, since these eras are young, and a task suits at most the median member of a group.
+
 ## Early draws
 
 A fifth of departed attesters used to end an era. Ordinary churn reaches that before the next scheduled draw, and the early draw would have

@@ -141,8 +141,11 @@ def test_juror_fetches_the_blocks_that_precede_its_registration(monkeypatch):
     def list_cases(epochs):
         return [case for case in get_state(simulation).audits.pending if case.epoch in epochs]
 
-    assert simulation.run_until(lambda: any(node_id in case.auditors for case in list_cases(range(30))))
-    case = next(case for case in list_cases(range(30)) if node_id in case.auditors)
+    def find_skipped_case():
+        return next((case for case in list_cases(range(newcomer.ledger.first_epoch)) if node_id in case.auditors), None)
+
+    assert simulation.run_until(find_skipped_case)
+    case = find_skipped_case()
     assert newcomer.archive.find_entry(case.epoch) is None
     assert simulation.run_until(lambda: list_cases([case.epoch]) != [case])
     assert list_cases([case.epoch])[0].verdict_authors == (node_id,)

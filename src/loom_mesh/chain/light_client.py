@@ -21,7 +21,8 @@ def decode_parent_state(block: Block, data: bytes) -> ChainState:
         state = decode_state(data)
     except ValueError as error:
         raise ChainError(block.epoch, f"the state before this block is malformed: {error}") from None
-    if (state.epoch + 1, state.block_hash, state.state_root) != (block.epoch, block.parent_hash, block.state_root):
+    expected = block.epoch, block.parent_hash, block.state_root
+    if (state.epoch + 1, state.block_hash, state.state_root) != expected or data != state.encode_fields():
         raise ChainError(block.epoch, f"the state before this block does not match {block.state_root.hex()}")
     return state
 

@@ -171,6 +171,9 @@ class Archive:
         starts = self.layout.list_state_epochs(epoch)
         if (state := next(filter(None, map(self.find_stored_state, starts)), None)) is None:
             raise MissingRecordError(epoch, "the chain state is missing or corrupt")
+        first_entry = self.find_entry(state.epoch + 1) if state.epoch < epoch else None
+        if first_entry and first_entry.block.state_root != state.state_root:  # The rules assume a consistent state.
+            raise MissingRecordError(epoch, f"the chain state of epoch {state.epoch} or the next block is corrupt")
         while state.epoch < epoch and (entry := self.find_entry(state.epoch + 1)):
             state = self.rules.apply_entry(state, entry)
         return state

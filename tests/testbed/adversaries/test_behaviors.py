@@ -16,7 +16,7 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 
 def run_attack(adversary, **mesh_settings):
     """Return the violations and the messages of the hostile nodes, which include a leader and an aggregator."""
-    mesh_settings |= {"audit_fraction": 1.0, "audit_run_epochs": 1, "group_count": 2, "max_hostile_fraction": 0.18}
+    mesh_settings |= {"audit_fraction": 1.0, "audit_run_epochs": 1, "group_count": 2, "max_hostile_fraction": 0.19}
     simulation, messages = Simulation(create_small_config(mesh_settings, faults=(Fault(10, "join"),))), []
     assignment = simulation.monitor.latest_state.assignments[-1]
     for host in (simulation.hosts[node_id] for node_id in (assignment.leader, *assignment.relays[:2])):
