@@ -54,6 +54,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [What a newcomer downloads](newcomer-bytes.md)
 - [Departures, expiry and steering](long-run-membership.md)
 - [Timer-driven views and block templates](views-and-templates.md)
+- [One long-lived vote tree](vote-tree.md)
 - [A default block bounds failed views](default-block.md)
 - [Evidence for a task's base](base-evidence.md)
 - [A second copy of the vote log](vote-log-durability.md)

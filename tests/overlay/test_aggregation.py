@@ -10,7 +10,7 @@ from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Topic
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.chain.vote_tree import VoteTree
+from loom_mesh.chain.vote_tree import CONTRIBUTION_BYTES, VoteTree
 from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.aggregation import MAX_DIGESTS_PER_SENDER, MAX_VERIFICATION_COUNT, Aggregation
 from loom_mesh.overlay.aggregation_tree import AggregationTree
@@ -137,7 +137,8 @@ def test_estimate_covers_the_votes_that_an_aggregator_receives(create_mesh, node
     mesh.cast_votes(mesh.nodes, 4, spread_seconds=1)
     assert mesh.certificates
     for node, byte_count in mesh.network.received_bytes.items():
-        assert byte_count <= mesh.tree.estimate_inbound_bytes(node)
+        flat_bytes = node_count * CONTRIBUTION_BYTES * (mesh.vote_tree.is_flat and node in mesh.roots[:2])
+        assert byte_count <= flat_bytes + mesh.vote_tree.count_topic_bytes(node, TOPIC)[1]
 
 
 def test_invalid_signature_costs_one_verification_and_silences_its_sender(create_mesh):

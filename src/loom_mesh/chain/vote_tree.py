@@ -123,6 +123,7 @@ class VoteTree:
         self.cells: dict[int, VoteRange] = {}  # By voter.
         self.roles: dict[int, list[tuple[VoteRange, int]]] = {}  # By aggregator, each with the index of its set.
         self.root = self._add_range(root_level, committee, None)
+        self.has_few_candidates = 2 * len(self._punchable_nodes) < len(committee)  # A third of them can be hostile.
         self.is_degraded = self.root.expected_count < DEGRADED_EXPECTED_SHARE * len(committee)
         if not self.is_flat:
             fast_nodes = select_fast_nodes(state, committee, planned_bytes_per_second)

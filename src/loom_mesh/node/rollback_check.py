@@ -25,7 +25,8 @@ from loom_mesh.sync.recency.poller import Poller
 RETRY_HOPS = 4
 MIN_RETRY_SECONDS = 0.5
 MIN_POLL_RETRY_SECONDS = 1.5  # The only running member may be much further away than the peers that set the hop time.
-STALE_SESSION_FACTOR = 3  # A reply then follows a reset, a handshake, and the messages that the peer retransmits.
+# A reply takes this many times longer if it follows a hole punch, or the reset and handshake of a stale session.
+NEW_PATH_FACTOR = 3
 QUERY_ATTEMPT_COUNT = 2
 POLL_ATTEMPT_COUNT = 3  # Each verified entry renews them for a peer that claims still later epochs.
 MAX_POLLED_MEMBER_COUNT = 12
@@ -60,7 +61,7 @@ class RollbackCheck:
         """`list_aggregators` returns the first receivers of this node's prepare vote in a view of the open epoch."""
         self._outbox, self._votes, self._ledger, self._poller = outbox, votes, ledger, poller
         self._list_aggregators, self._timers = list_aggregators, Timers(outbox)
-        self._retry_seconds, self._delay_factor = MIN_RETRY_SECONDS, STALE_SESSION_FACTOR if has_stale_sessions else 1
+        self._retry_seconds, self._delay_factor = MIN_RETRY_SECONDS, NEW_PATH_FACTOR if has_stale_sessions else 1
         self._queried_peers: set[Peer] = set()
         self._pending_queries: dict[Peer, int] = {}  # With the view whose votes the peer aggregates.
         self._unanswered_counts: Counter[Peer] = Counter()  # Of all queries. They bound the verified reports.
@@ -136,11 +137,12 @@ class RollbackCheck:
 
     def _query_aggregators(self, local: LocalState, views: Iterable[int]) -> None:
         for view in views:
-            for peer in map(local.get_peer, self._list_aggregators(view)):
-                if peer not in self._queried_peers:
+            for node_id in self._list_aggregators(view):
+                if (peer := local.get_peer(node_id)) not in self._queried_peers:
+                    needs_punch = node_id not in local.state.roster.public_nodes and self._delay_factor == 1
                     self._queried_peers.add(peer)
                     self._pending_queries[peer] = view
-                    self._send_query(peer, QUERY_ATTEMPT_COUNT)
+                    self._send_query(peer, QUERY_ATTEMPT_COUNT * (NEW_PATH_FACTOR if needs_punch else 1))
 
     def _send_query(self, peer: Peer, remaining_count: int) -> None:
         if remaining_count and peer in self._pending_queries:

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, CONTRIBUTION_BYTES, VoteRange, VoteTree, get_set_index
+from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange, VoteTree, get_set_index
 
 MAX_RELAY_COUNT = 32  # Per range.
 _PHASES = {Kind.HEARTBEAT: 0, Kind.PREPARE: 1, Kind.COMMIT: 2}
@@ -57,9 +57,3 @@ class AggregationTree:
     def count_max_copies(self) -> int:
         """Return how many relays of a flat tree get a vote at once after a late certificate."""
         return 3 if 2 * len(self._relays) > len(self.vote_tree.committee) else 4  # A third of few can be hostile.
-
-    def estimate_inbound_bytes(self, node_id: int | None) -> int:
-        """Return the size of the contributions that `node_id` receives in the first attempt."""
-        tree = self.vote_tree
-        is_flat_root = tree.is_flat and node_id in self.list_candidates(tree.root)[:CELL_COPY_COUNT]
-        return tree.count_topic_bytes(node_id, self.topic)[1] + is_flat_root * len(tree.committee) * CONTRIBUTION_BYTES

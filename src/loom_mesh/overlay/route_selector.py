@@ -48,8 +48,9 @@ class RouteSelector:
         candidates, fixed_count = tree.list_candidates(parent), len(parent.aggregators)
         miss_count = self._count_misses(parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
         has_missed = self.state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
-        has_standby = (
-            miss_count > 0 or has_missed or tree.vote_tree.is_degraded or (self._is_late() and not parent.parent)
+        has_standby = miss_count > 0 or has_missed or tree.vote_tree.is_degraded
+        has_standby |= (self._is_late() and not parent.parent) or (
+            tree.vote_tree.has_few_candidates and parent.level > 1
         )
         copy_count, aggregators, relays = (
             parent.copy_count + has_standby,
