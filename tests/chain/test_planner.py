@@ -1,15 +1,21 @@
+from types import SimpleNamespace
+
 import pytest
 
+from loom_mesh.chain.byte_table import ByteTable
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.planner import PlanError, create_plan, list_control_bytes, plan_exchange
+from loom_mesh.chain.planner import PlanError, create_plan, plan_exchange, sum_windows
 from loom_mesh.chain.topology import Topology
+from loom_mesh.learning.model_config import MODEL_PRESETS
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 
 
 @pytest.mark.parametrize("node_count", [1, 4, 16, 32, 64, 512, 4000, 10_000])
 def test_default_plan_meets_the_traffic_cap_and_the_forgery_bound(node_count):
     config = RunConfig()
     plan = create_plan(config, node_count)
-    assert sum(plan.budget_bytes.values()) <= plan.traffic_cap_bytes <= 0.02 * 4 * config.model.parameter_count
+    assert plan.windows.find_fullest().total_bytes <= plan.usable_traffic_bytes
+    assert plan.usable_traffic_bytes < plan.traffic_cap_bytes <= 0.02 * 4 * config.model.parameter_count
     assert plan.threshold <= node_count // plan.group_count
     assert plan.group_count * plan.forgery_probability * 16 * 391 <= 0.003
 
@@ -63,9 +69,8 @@ def test_registry_too_small_for_the_configured_group_count_gets_fewer_groups():
 def test_payload_shrinks_if_few_nodes_must_supply_all_others():
     usual, scarce = (plan_exchange(RunConfig(), 1000, 30, relay_factor) for relay_factor in (1, 4))
     assert scarce.payload_bytes < 0.6 * usual.payload_bytes
-    assert scarce.max_traffic_bytes <= create_plan(RunConfig(), 30).traffic_cap_bytes - sum(
-        list_control_bytes(30, 1000).values()
-    )
+    cap_bytes = create_plan(RunConfig(), 30).traffic_cap_bytes
+    assert sum_windows(ByteTable(30, 1000), scarce, cap_bytes).find_fullest().total_bytes <= cap_bytes
 
 
 @pytest.mark.parametrize(
@@ -75,3 +80,43 @@ def test_payload_shrinks_if_few_nodes_must_supply_all_others():
 def test_default_payload_is_halved_among_many_outbound_only_nodes(node_count, configured_bytes, expected_bytes):
     config = RunConfig(mesh=MeshConfig(payload_bytes=configured_bytes))
     assert plan_exchange(config, 1000, node_count, 1, is_mostly_public=False).payload_bytes == expected_bytes
+
+
+def test_outbound_only_nodes_cost_a_large_run_almost_no_payload():
+    config = RunConfig(model=MODEL_PRESETS["1.3b"], mesh=MeshConfig(max_payload_bytes=20_000_000))
+    assert plan_exchange(config, 2**16, 300, 1, is_mostly_public=False).payload_bytes == 20_000_000
+
+
+@pytest.mark.parametrize("node_count", [8, 64, 512, 4000])
+def test_configured_payload_is_accepted_exactly_if_every_window_fits(node_count):
+    accepted_counts = []
+    for payload_bytes in range(2000, 24_000, 1000):
+        config = RunConfig(mesh=MeshConfig(payload_bytes=payload_bytes))
+        try:
+            plan = create_plan(config, node_count)
+        except PlanError:
+            continue
+        assert plan.exchange.payload_bytes == payload_bytes
+        assert plan.windows.find_fullest().total_bytes <= plan.usable_traffic_bytes
+        accepted_counts.append((payload_bytes, plan.windows.find_fullest().total_bytes))
+    assert 6000 in dict(accepted_counts) and 23_000 not in dict(accepted_counts)
+    assert accepted_counts[-1][1] > 0.9 * plan.usable_traffic_bytes
+
+
+def test_windows_leave_the_reserve_that_the_budget_enforces():
+    plan = create_plan(RunConfig(), 4000)
+    counters = SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
+    budget, limit_bytes = TrafficBudget(plan.usable_traffic_bytes, counters), plan.usable_traffic_bytes
+    budget.set_view_reserve(limit_bytes)
+    reserve_bytes = plan.windows.upper_aggregator.fixed_bytes["reserve for failed views"]
+    assert limit_bytes - budget.get_available_bytes(TrafficAccount.DOWNLOAD) == pytest.approx(reserve_bytes, abs=1)
+
+
+def test_groups_beyond_the_usual_count_cost_no_payload():
+    def plan_run(**settings):
+        return create_plan(RunConfig(model=MODEL_PRESETS["1.3b"], mesh=MeshConfig(**settings)), 4000)
+
+    plan = plan_run(max_payload_bytes=40_000_000)
+    assert plan.group_count > 64
+    assert plan.exchange.payload_bytes >= plan_run(max_payload_bytes=40_000_000, group_count=64).exchange.payload_bytes
+    assert plan_run(max_payload_bytes=40_000_000, max_hostile_fraction=0).group_count == 64

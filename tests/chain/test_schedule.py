@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability, get_weight
-from loom_mesh.chain.planner import create_plan, estimate_aggregator_bytes, list_control_bytes, plan_exchange
+from loom_mesh.chain.planner import create_plan, plan_exchange
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Profile
 from loom_mesh.chain.schedule import TrafficSchedule
@@ -49,10 +49,10 @@ def test_scheduled_bytes_of_every_node_fit_the_cap_and_every_edge_can_connect(se
         mergers = topology.rotate_mergers(mergers, {merge: MAX_MERGER_MISS_COUNT}, ())
     schedule = TrafficSchedule(era, mergers)
     # One window can also hold the next delta.
-    other_bytes = sum(list_control_bytes(node_count, plan.body_bytes).values()) + era.exchange.delta_inbound_bytes
-    for node, link in enumerate(era.links):
-        unused_bytes = 0 if get_reachability(link) == PUBLIC else estimate_aggregator_bytes(node_count)
-        assert sum(schedule.count_traffic(node)) + other_bytes - unused_bytes <= plan.traffic_cap_bytes
+    table = plan.byte_table
+    other_bytes = sum(table.list_usual_bytes(table.get_cell_role()).values()) + era.exchange.delta_inbound_bytes
+    for node in range(node_count):
+        assert sum(schedule.count_traffic(node)) + other_bytes <= plan.traffic_cap_bytes
     assert max(era.exchange.part_bytes) <= plan.delta_part_bytes
     for tree in map(schedule.get_output_tree, range(topology.output_count)):
         for child, parent in tree.parents.items():

@@ -25,7 +25,7 @@ def test_forecast_does_not_understate_measured_epoch_times(node_count, payload_b
     assert 0.9 < estimate_run(config, create_plan(config, node_count)).epoch_seconds / measured_seconds < 1.2
 
 
-@pytest.mark.parametrize(("node_count", "setting"), [(512, "payload_bytes = 12000"), (4000, "")])
+@pytest.mark.parametrize(("node_count", "setting"), [(512, "payload_bytes = 12000"), (4000, "payload_bytes = 8000")])
 def test_plan_and_init_refuse_settings_that_exceed_the_cap_in_simulations(run_loom, node_count, setting):
     Path("large.toml").write_text(f"[mesh]\nexpected_node_count = {node_count}\n{setting}\n")
     assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
@@ -35,7 +35,7 @@ def test_plan_and_init_refuse_settings_that_exceed_the_cap_in_simulations(run_lo
     assert not Path("large").exists()
 
 
-@pytest.mark.parametrize("node_count", [1, 64, 512, 1400])
+@pytest.mark.parametrize("node_count", [1, 64, 512, 1400, 4000])
 def test_plan_accepts_the_defaults(run_loom, node_count):
     Path("default.toml").write_text("")
     assert run_loom(f"plan default.toml --node-count {node_count}").exit_status == 0
@@ -48,7 +48,7 @@ def test_migrate_refuses_a_config_that_overfills_the_window(run_loom, create_sto
     settings = Path("run.toml").read_text().replace("traffic_fraction = 0.8", "traffic_fraction = 0.245")
     Path("large.toml").write_text(settings + "expected_node_count = 1000\n")
     result = run_loom("migrate --device numpy ada --members 0.json --config large.toml")
-    assert result.exit_status == 2 and "the busiest of 1000 nodes" in result.stderr
+    assert result.exit_status == 2 and "raise mesh.traffic_fraction" in result.stderr
     assert Path("ada/genesis.json").read_bytes() == chain.directory.genesis_path.read_bytes()
 
 

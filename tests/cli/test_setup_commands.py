@@ -53,7 +53,7 @@ def test_bom_crlf_and_blank_lines_change_nothing(run_loom):
         (b"[model]\nwidth = '128'", "model.width='128' is invalid: expected `int`, got `str`"),
         (b"[model]\nwidth = 100", "model: width=100 must be a multiple of twice head_count=4"),
         (b"[data]\nsource = 'files'", "data.source='files' is invalid: expected 'directory' or 'shards'"),
-        (b"[mesh]\ntraffic_fraction = 0.001", "traffic_fraction=0.001 allows 4067"),
+        (b"[mesh]\ntraffic_fraction = 0.001", "the traffic cap of 4067 leaves"),
         (b"node_tokens_per_second = 9\n[training]\nlocal_step_count = 3", "conflicts with training.local_step_count"),
         (b"\n[mesh\n", "is not valid TOML: Expected ']' at the end of a table declaration (at line 2"),
         ("name = 'a'".encode("utf-16"), "save it as UTF-8"),

@@ -1,6 +1,6 @@
 """The bytes of one traffic window besides sketches and deltas, by role. They are sent plus received, at IP level.
 
-A node keeps its role's reserve free for failed views. The planner can give the payload what the busiest role leaves.
+A node keeps its role's reserve free for failed views. The planner gives the payload what the roles leave.
 """
 
 from typing import NamedTuple
@@ -11,11 +11,13 @@ ANNOUNCEMENT_BYTES = 60
 ANNOUNCEMENTS_PER_COPY = 2  # Each node subscribes to three sources, of which one pushes.
 OWN_VOTE_COPY_COUNT = 3
 UPKEEP_BYTES = 4000  # Attestations, claims, keepalives and a few new paths.
+UPKEEP_BYTES_PER_PEER = 250  # Bounds that in a small mesh.
 RETRY_BYTES = 12_000  # The repeated votes, queries, polls and new paths of a slow epoch.
 FAILED_VIEW_COUNT = 2  # They are funded besides the timeout and the default block.
 # The busiest role.
 MAX_CONTRIBUTION_COUNT = 48  # Received for one topic: from a cell's voters, or two from three copies of eight ranges.
 MAX_REPORT_COUNT = 6  # Sent for it.
+MAX_CELL_SIZE, MAX_INNER_RANGE_SIZE = 36, 1296  # Voters. The latter holds below the root of up to 7,776.
 MAX_COPY_COUNT = 4
 
 
@@ -29,17 +31,27 @@ class ByteTable(NamedTuple):
     body_bytes: int
 
     def get_busiest_role(self) -> Role:
+        """A node has both of its duties only in a small mesh, since aggregators are the last choice for relays."""
         message_count = min(self.node_count, MAX_CONTRIBUTION_COUNT) + MAX_REPORT_COUNT
-        bitmap_bytes = 2 * MAX_REPORT_COUNT * self.node_count // 8  # Each way, a range has at most all voters.
-        return Role(message_count * VOTE_BYTES + bitmap_bytes, MAX_COPY_COUNT)
+        # The root only receives its range's bitmap, and a range below it also sends it.
+        bit_count = max(self.node_count, 2 * min(self.node_count, MAX_INNER_RANGE_SIZE))
+        return Role(message_count * VOTE_BYTES + MAX_REPORT_COUNT * bit_count // 8, MAX_COPY_COUNT)
+
+    def get_cell_role(self) -> Role:
+        """Of most aggregators."""
+        return Role((min(self.node_count, MAX_CELL_SIZE) + MAX_REPORT_COUNT) * VOTE_BYTES, 1)
+
+    def get_mean_role(self) -> Role:
+        """Every vote and every copy that one node sends, another receives."""
+        return Role(2 * OWN_VOTE_COPY_COUNT * VOTE_BYTES, 1)
 
     def list_usual_bytes(self, role: Role) -> dict[str, int]:
-        """Return the bytes of an epoch whose first view succeeds, by purpose. Its body is half full."""
+        """Return the bytes of an epoch whose first view succeeds, by purpose."""
         return {
             "votes and heartbeats": self._count_vote_bytes(role, topic_count=3),
             "proposals and certificates": self._count_broadcast_bytes(role, proposal_count=1, certificate_count=2),
-            "block operations": (1 + role.copy_count) * self.body_bytes // 2,
-            "attestations and paths": UPKEEP_BYTES,
+            "block operations": (1 + role.copy_count) * self.body_bytes,
+            "attestations and paths": min(UPKEEP_BYTES, UPKEEP_BYTES_PER_PEER * self.node_count),
         }
 
     def count_reserve_bytes(self, role: Role) -> int:

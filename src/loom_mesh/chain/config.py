@@ -23,6 +23,8 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     daily_traffic_bytes: Annotated[int, Meta(gt=0, lt=2**53)] | None = None
     # Size of a delta, plus that of a sketch if there are gossip rounds. By default `payload_share` sets it.
     payload_bytes: PositiveInt | None = None
+    # An era without `payload_bytes` gets this payload if it fits. `loom init` sets it where that saves training time.
+    max_payload_bytes: PositiveInt | None = None
     # Share of the largest payload that fits the cap. The rest lets nodes cover for slow, silent and joining ones.
     payload_share: Annotated[float, Meta(ge=0.3, le=1)] = 0.75
     # By default each era has the most groups that its registry can fill safely.
@@ -49,11 +51,15 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     task_seconds: TaskSeconds | None = None
     # If set, `task_seconds` is only the first guess, and tasks then last as long as an epoch needs, up to this time.
     max_task_seconds: TaskSeconds | None = None
+    # With `max_task_seconds`, tasks last at least this long. `loom init` sets it to outweigh the fixed work.
+    min_task_seconds: TaskSeconds | None = None
 
     def __post_init__(self) -> None:
         task_seconds, max_task_seconds = self.task_seconds, self.max_task_seconds
         if task_seconds and max_task_seconds and task_seconds > max_task_seconds:
             raise ValueError(f"{task_seconds=} exceeds {max_task_seconds=}")
+        if (min_task_seconds := self.min_task_seconds) and max_task_seconds and min_task_seconds > max_task_seconds:
+            raise ValueError(f"{min_task_seconds=} exceeds {max_task_seconds=}")
 
 
 class RunConfig(Struct, frozen=True, forbid_unknown_fields=True):

@@ -38,7 +38,8 @@ CEILING_RATIO, CEILING_LATENCY_SECONDS = 3, 10
 
 
 def estimate_min_task_seconds(config: RunConfig) -> float:
-    return MIN_TASK_APPLY_RATIO * APPLY_SECONDS_PER_PARAMETER * config.model.parameter_count
+    apply_seconds = APPLY_SECONDS_PER_PARAMETER * config.model.parameter_count
+    return max(MIN_TASK_APPLY_RATIO * apply_seconds, config.mesh.min_task_seconds or 0)
 
 
 def follow_epoch_duration(config: RunConfig, plan: Plan) -> RunConfig:

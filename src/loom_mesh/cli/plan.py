@@ -88,7 +88,7 @@ def list_forecast_fields(config: RunConfig, plan: Plan, forecast: Forecast) -> l
     limit, daily_count = max(forecast.epoch_limits, key=forecast.epoch_limits.__getitem__), forecast.epochs_per_day
     typical, worst = (
         format_bytes(int(daily_count * byte_count))
-        for byte_count in (forecast.typical_bytes_per_epoch, sum(plan.budget_bytes.values()))
+        for byte_count in (forecast.typical_bytes_per_epoch, plan.busiest_node_bytes)
     )
     duration, token_count = (
         format_duration(epoch_count * forecast.epoch_seconds),
@@ -130,7 +130,7 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
     cpu_memory, host_memory, gpu_memory, _ = map(format_bytes, memory_needs)
     epoch_count = resources.get_epoch_count(config)
     topology = plan.exchange.topology
-    fan_ins = topology.fan_ins
+    fan_ins, fullest = topology.fan_ins, plan.windows.find_fullest()
     return [
         ("Run", config.name),
         ("Model", f"{config.model.parameter_count:,} parameters, {format_bytes(model_bytes)}"),
@@ -142,8 +142,14 @@ def list_plan_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:
         (f"  in {RUN_EPOCHS:,} epochs", f"{float(compute_run_bound(mesh)):.2g}, at any registry size"),
         ("Sketch", format_bytes(topology.slice_count * plan.exchange.slice_bytes[0])),
         ("Delta", format_bytes(plan.exchange.delta_bytes)),
-        ("Traffic cap", f"{format_bytes(plan.traffic_cap_bytes)} per node and epoch; the worst node's budget is"),
-        *((f"  {purpose}", format_bytes(byte_count)) for purpose, byte_count in plan.budget_bytes.items()),
+        ("Traffic cap", f"{format_bytes(plan.traffic_cap_bytes)} per node and epoch"),
+        *((f"  {window.role_name}", format_bytes(window.total_bytes)) for window in plan.windows),
+        ("Fullest window", f"{fullest.role_name}, up to {format_bytes(plan.usable_traffic_bytes)}"),
+        *(
+            (f"  {purpose}", format_bytes(byte_count))
+            for purpose, byte_count in (fullest.fixed_bytes | fullest.exchange_bytes).items()
+            if byte_count
+        ),
         ("Uplink", format_rate(plan.uplink_bytes_per_second)),
         ("Roofline epoch time", format_duration(plan.roofline_epoch_seconds)),
         ("Memory", f"about {cpu_memory}, or {host_memory} and a GPU with {gpu_memory}"),

@@ -62,4 +62,5 @@ class TaskMeter:
         if len(self._network_seconds) < MIN_SAMPLE_COUNT or not local.state.controls.max_task_seconds:
             return ()
         seconds = max(statistics.median(self._network_seconds), MIN_TASK_APPLY_RATIO * local.timing.apply_seconds)
+        seconds = max(seconds, local.config.min_task_seconds or 0)
         return (TaskDeclaration(min(math.ceil(1000 * seconds), MAX_PACE_MILLISECONDS)),)

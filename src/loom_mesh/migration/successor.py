@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from loom_mesh import PROTOCOL_VERSION
-from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import (
     Genesis,
     InheritedState,
@@ -31,7 +31,7 @@ def derive_successor(
     """Return a genesis whose `seed` and `predecessor.weights_root` are placeholders.
 
     Its plan is made for all members, also if they follow a few `founders`. A migration ends a halt, so if the groups
-    no longer fit, it lets each era choose their number, unless `keeps_group_count`.
+    or the payload no longer fit, it lets each era choose them, unless `keeps_group_count`.
     """
     config, admission_key = inheritance.config, inheritance.state.authority.admission_key
     node_count = max(inheritance.planned_node_count, len(inheritance.members))
@@ -39,16 +39,19 @@ def derive_successor(
     if mesh.expected_node_count is None and len(founders) < node_count:
         mesh = replace(mesh, expected_node_count=node_count)
 
-    def create_for_group_count(group_count: int | None) -> Genesis:
-        settings = replace(config, mesh=replace(mesh, group_count=group_count))
-        return create_genesis(settings, admission_key, founders, b"", scheme, inheritance.predecessor)
+    def create_with_mesh(mesh: MeshConfig) -> Genesis:
+        return create_genesis(replace(config, mesh=mesh), admission_key, founders, b"", scheme, inheritance.predecessor)
 
     try:
-        return create_for_group_count(mesh.group_count)
+        return create_with_mesh(mesh)
     except PlanError:
         if keeps_group_count:
             raise
-        return create_for_group_count(None)
+    mesh = replace(mesh, group_count=None)
+    try:
+        return create_with_mesh(mesh)
+    except PlanError:
+        return create_with_mesh(replace(mesh, payload_bytes=None, max_payload_bytes=mesh.payload_bytes))
 
 
 def create_registry_member(identity: Identity, profile: Profile, addresses: Mapping[bytes, NodeAddress]) -> Member:

@@ -51,7 +51,7 @@ def create_run_config(scenario: Scenario) -> RunConfig:
         training = replace(training, sequence_count=max(1, round(sequence_count)))
     uplink = 8 * plan.uplink_bytes_per_second * scenario.time_compression
     mesh = replace(config.mesh, uplink_bits_per_second=uplink, final_epoch=scenario.duration_epochs)
-    durations = {"task_seconds": mesh.task_seconds, "max_task_seconds": mesh.max_task_seconds}
+    durations = {name: getattr(mesh, name) for name in ("task_seconds", "min_task_seconds", "max_task_seconds")}
     mesh = replace(mesh, **{name: value and value / scenario.time_compression for name, value in durations.items()})
     return replace(config, mesh=mesh, training=training)
 

@@ -85,6 +85,7 @@ def _read_config(path: Path, old: RunConfig, member_count: int, data_location: D
     stated_names = {*document, *document.get("training", ()), *document.get("mesh", ())}
     if stated_names.isdisjoint(TASK_SIZE_NAMES):
         training = replace(config.training, sequence_count=old.training.get_sequence_count())
-        mesh = replace(config.mesh, task_seconds=old.mesh.task_seconds, max_task_seconds=old.mesh.max_task_seconds)
+        names = "task_seconds", "min_task_seconds", "max_task_seconds"
+        mesh = replace(config.mesh, **{name: getattr(old.mesh, name) for name in names})
         config = replace(config, training=training, mesh=mesh)
     return config
