@@ -51,7 +51,7 @@ _RESERVE_SHARES = {
 MAX_RESERVE_SHARE = 0.38
 SLACK_SHARE = 0.05  # From the limit to the cap. It absorbs first contacts and keepalives.
 _LEVEL_SHARES = {TrafficAccount.FINALITY: 1.04, TrafficAccount.DECISION: 0.98}
-UPKEEP_LEVEL_SHARE = 1.025  # For grants too.
+UPKEEP_LEVEL_SHARE = 1.015
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
 MAX_CREDIT_SHARE = 0.12  # Many keys could otherwise close all accounts with one message each.
 MIN_CREDIT_BYTES = 4000
@@ -174,12 +174,11 @@ class TrafficBudget:
         return True
 
     def try_spend_grant(self, byte_count: int) -> bool:
-        """TRANSPORT pays, beyond its level. Beyond the cap, grants stop at half of its ceiling."""
+        """TRANSPORT pays, up to the level of FINALITY. Beyond the cap, grants stop at half of its ceiling."""
         if self._is_over_cap():
-            return self.get_spent_share(TrafficAccount.TRANSPORT) < 0.5 and self.try_spend(
-                TrafficAccount.TRANSPORT, byte_count
-            )
-        is_spent = byte_count <= self._count_upkeep_room_bytes()
+            has_room = self.get_spent_share(TrafficAccount.TRANSPORT) < 0.5
+            return has_room and self.try_spend(TrafficAccount.TRANSPORT, byte_count)
+        is_spent = byte_count <= self._count_regular_bytes(TrafficAccount.FINALITY)
         self._spent_bytes[TrafficAccount.TRANSPORT] += is_spent * byte_count
         return is_spent
 

@@ -69,7 +69,8 @@ class FlowControl:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
             sender.excess_bytes += self._request_bytes
-            is_urgent = _stops_votes(closed_account) and not _stops_votes(sender.closed_account)
+            is_known = sender.closed_account is not None and account >= sender.closed_account
+            is_urgent = _stops_votes(closed_account) and not is_known
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
 
     def record_reply(self, session: Session) -> None:
