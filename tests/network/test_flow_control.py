@@ -187,3 +187,14 @@ def test_full_window_drops_its_queued_uploads_for_votes(network):
     assert not receiver.endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS)
     assert send_requests(sender, receiver, TrafficAccount.CONSENSUS, 3) == 3
     assert receiver.endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS) > 30_000
+
+
+def test_revocation_drops_the_pushes_that_are_still_queued(network):
+    sender, receiver = network.add_host(), network.add_host(peer_quota_bytes=20_000)
+    receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
+    route_messages(receiver)
+    account = TrafficAccount.DOWNLOAD
+    for _ in range(30):
+        sender.endpoint.send_message(receiver.peer, bytes([account]) * 500, Priority.BULK, account=account)
+    network.advance_time(20)
+    assert len(receiver.payloads) == 1

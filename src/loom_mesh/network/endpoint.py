@@ -103,7 +103,14 @@ class Endpoint:
             self._connectivity.tester.request_test()
 
     def send_message(
-        self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False
+        self,
+        peer: Peer,
+        payload: bytes,
+        priority: Priority,
+        *,
+        tag: Hashable = None,
+        introduce: bool = False,
+        account: TrafficAccount = TrafficAccount.FINALITY,
     ) -> None:
         if len(payload) > self._limits.max_message_bytes:
             raise ValueError(
@@ -113,6 +120,8 @@ class Endpoint:
             return
         session.is_key_unknown |= introduce
         message = OutboundMessage(session, Kind.MESSAGE, payload, priority, tag)
+        if not self._flow_control.is_requester(session):
+            message.account = account
         if self._relay.try_send_message(message):
             return
         if introduction := self._create_introduction(session):
@@ -302,7 +311,7 @@ class Endpoint:
             else:
                 self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
                 if sequence == session.highest_sequence and wire.is_short_datagram(kind, len(body)):
-                    self._flow_control.handle_credit(session, closed_account)
+                    self._handle_credit(session, closed_account)
                 if fragment:
                     payload = self._receive_first_fragment(session, is_registered, sequence, fragment, byte_count)
                 elif kind == Kind.MESSAGE:
@@ -320,6 +329,11 @@ class Endpoint:
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
             self._deliver_payload(session, payload)
         self._flow_control.end_datagram()
+
+    def _handle_credit(self, session: Session, closed_account: int | None) -> None:
+        self._flow_control.handle_credit(session, closed_account)
+        if revocation := session.revocation:
+            self._pacer.cancel_revoked_messages(session, revocation.account)
 
     def _deliver_payload(self, session: Session, payload: bytes) -> None:
         if not self._relay.is_envelope(payload):

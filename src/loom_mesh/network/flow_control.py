@@ -131,9 +131,13 @@ class FlowControl:
         account = max(closed_account, TrafficAccount.DECISION)
         session.revocation = Revocation(account, start_time, end_time, epoch + _EXPIRY_EPOCHS)
 
+    def is_requester(self, session: Session) -> bool:
+        """Return whether a message to `session` would be a reply."""
+        return session is self._requester
+
     def has_credit(self, session: Session, account: TrafficAccount) -> bool:
         revocation = session.revocation
-        if revocation is None or account < revocation.account or session is self._requester:
+        if revocation is None or account < revocation.account or self.is_requester(session):
             return True
         return self._clock.time() >= revocation.end_time or self._get_mesh_epoch() >= revocation.end_epoch
 

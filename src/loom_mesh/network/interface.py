@@ -80,9 +80,19 @@ class Transport(Protocol):
     budget: TrafficBudget
 
     def send_message(
-        self, peer: Peer, payload: bytes, priority: Priority, *, tag: Hashable = None, introduce: bool = False
+        self,
+        peer: Peer,
+        payload: bytes,
+        priority: Priority,
+        *,
+        tag: Hashable = None,
+        introduce: bool = False,
+        account: TrafficAccount = TrafficAccount.FINALITY,
     ) -> None:
-        """Queue a message. With `introduce`, a handshake carries the whole key, which the receiver may not know."""
+        """Queue a message. With `introduce`, a handshake carries the whole key, which the receiver may not know.
+
+        If the peer revokes the credit for `account` before the message leaves, it is dropped.
+        """
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
         """Return whether a peer has revoked this node's credit for `account`. A reply needs none."""

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Address, Clock, Priority, Timer
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.rate_control import RateControl
@@ -38,6 +39,7 @@ class OutboundMessage:
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
     is_copy: bool = False
+    account: TrafficAccount = TrafficAccount.FINALITY  # That of its credit. A reply needs none.
 
     def create_copy(self) -> "OutboundMessage":
         return OutboundMessage(self.session, self.kind, self.payload, self.priority, self.tag, is_copy=True)
@@ -101,10 +103,19 @@ class Pacer:
         self.send_due_datagrams()
 
     def cancel_messages(self, tag: Hashable) -> None:
+        self._cancel_matches(lambda message: message.tag == tag and message.kind is Kind.MESSAGE)
+
+    def cancel_revoked_messages(self, session: Session, closed_account: int) -> None:
+        """A message that has begun to leave is completed."""
+        self._cancel_matches(
+            lambda item: item.session is session and item.account >= closed_account and not item.next_index
+        )
+
+    def _cancel_matches(self, is_match: Callable[[OutboundMessage], bool]) -> None:
         for queue in self._queues:
             for _ in range(len(queue)):
                 message = queue.popleft()
-                if message.tag == tag and message.kind is Kind.MESSAGE:
+                if is_match(message):
                     self._clear_message(message)
                 else:
                     queue.append(message)
