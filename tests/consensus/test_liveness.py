@@ -91,31 +91,16 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
-def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, request, family, seed):
+def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, family, seed):
     """It was the default of release 0.2.0, and `payload_bytes` still allows it."""
     monkeypatch.setattr(planner, "MAX_PAYLOAD_CAP_SHARE", math.inf)
-    violations = run_seed(family, seed).violations
-    assert {item.invariant for item in violations} <= {"traffic"}
-    reason = "P5: a window after the outage exceeds the cap by 0.1%"
-    request.applymarker(pytest.mark.xfail(seed == 23, strict=True, raises=AssertionError, reason=reason))
-    assert violations == []
+    assert run_seed(family, seed).violations == []
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("family", "seed", "reason"),
-    [
-        ("outage", 8007, None),
-        ("staggered", 8001, "P5: polls that confirm checkpoint 0"),
-    ],
-    ids=["outage", "staggered"],
-)
-def test_epoch_of_a_minute_stays_under_the_traffic_cap(request, family, seed, reason):
-    violations = run_seed(family, seed).violations
-    assert {item.invariant for item in violations} <= {"traffic"}
-    if reason:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert violations == []
+@pytest.mark.parametrize(("family", "seed"), [("outage", 8007), ("staggered", 8001)], ids=["outage", "staggered"])
+def test_epoch_of_a_minute_stays_under_the_traffic_cap(family, seed):
+    assert run_seed(family, seed).violations == []
 
 
 def test_one_of_two_relays_cannot_confirm_an_old_base_alone():

@@ -20,7 +20,7 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "usable_traffic_bytes", "window_limit_bytes"}
-EXCEEDS_CAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="votes continue in a full window")
+EXCEEDS_CAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stalled node renews its full window")
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
@@ -98,9 +98,9 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("behavior", "drops_locks"),
-    [("equivocate", True), ("equivocate", False), ("withhold_data", False), ("withhold_beacon", False)],
+    [("equivocate", True), ("equivocate", False), ("withhold_data", True), ("withhold_beacon", False)],
 )
-def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, request, behavior, drops_locks):
+def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, behavior, drops_locks):
     adversary, run = (
         AdversaryConfig((behavior, "withhold_votes"), start_epoch=7),
         RunConfig(mesh=MeshConfig(payload_bytes=8000)),
@@ -126,12 +126,7 @@ def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monke
     view = simulation.monitor.chain[8].entry.certificate.topic.index
     may_lock = behavior == "equivocate" and not drops_locks  # One of an equivocator's blocks can get a quorum.
     assert view == VIEWS_PER_ROUND or (may_lock and view < VIEWS_PER_ROUND)
-    records = simulation.monitor.records
-    if may_lock:
-        assert {violation.invariant for violation in records.violations} <= {"traffic"}
-        assert max(records.window_bytes) < 1.1 * simulation.genesis.plan.traffic_cap_bytes
-        request.applymarker(EXCEEDS_CAP)
-    assert records.violations == []
+    assert simulation.monitor.records.violations == []
 
 
 def test_node_with_a_full_window_catches_up_after_a_partition():

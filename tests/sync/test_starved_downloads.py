@@ -77,12 +77,8 @@ def test_serving_a_newcomer_keeps_a_small_cap(small_cap_simulation):
 
 
 @pytest.mark.slow
-def test_serving_a_newcomer_keeps_a_small_cap_on_another_seed(request):
-    violations = join_under_small_cap(seed=21).monitor.records.violations
-    assert {violation.invariant for violation in violations} <= {"traffic"}
-    reason = "P5: the quota for serving takes the room of a failed view"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert not violations
+def test_serving_a_newcomer_keeps_a_small_cap_on_another_seed():
+    assert not join_under_small_cap(seed=21).monitor.records.violations
 
 
 @pytest.mark.slow

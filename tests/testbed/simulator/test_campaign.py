@@ -50,7 +50,8 @@ def create_mixed_pause_config():
 def test_family_stays_under_the_traffic_cap(request, config, epoch, reason):
     simulation = BoundedFaultSimulation(config)
     violations = simulation.monitor.records.violations
-    assert simulation.run_until(lambda: violations or simulation.monitor.latest_state.epoch >= epoch)
+    while not violations and (latest_epoch := simulation.monitor.latest_state.epoch) < epoch:
+        assert simulation.run_to_epoch(latest_epoch + 1)
     assert {violation.invariant for violation in violations} <= {"traffic"}
     if reason:
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))

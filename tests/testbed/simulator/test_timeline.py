@@ -17,10 +17,6 @@ from loom_mesh.testbed.simulator.report import create_report
 from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
 
-LAGGING_NODE_EXCEEDS_CAP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="P5: a node that lags receives several epochs' bytes in one window"
-)
-MAX_CAP_RATIO = 1.2  # An expected failure must not hide a larger excess.
 REGRESSION_DIRECTORY = Path(__file__).parents[3] / "scenarios" / "regressions"
 SCENARIO = """
 node_count = 10
@@ -114,18 +110,13 @@ def test_command_simulates_a_scenario_file(tmp_path, capsys):
 def list_regression_failures(capsys, name):
     main(["cluster", "simulate", str(REGRESSION_DIRECTORY / f"{name}.toml"), "--json"])
     report = json.loads(capsys.readouterr().out)
-    assert not report["violations"] or report["max_window_bytes"] < MAX_CAP_RATIO * report["traffic_cap_bytes"]
     return {invariant for invariant, *_ in report["violations"]} | (set() if report["has_progress"] else {"progress"})
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("name", sorted(path.stem for path in REGRESSION_DIRECTORY.glob("*.toml")))
-def test_regression_scenario_keeps_the_promises_and_progress(name, capsys, request):
-    failures = list_regression_failures(capsys, name)
-    if name == "uneven-links-with-joiners":
-        assert failures <= {"traffic"}
-        request.applymarker(LAGGING_NODE_EXCEEDS_CAP)
-    assert failures == set()
+def test_regression_scenario_keeps_the_promises_and_progress(name, capsys):
+    assert list_regression_failures(capsys, name) == set()
 
 
 @pytest.fixture(scope="module")
@@ -139,9 +130,7 @@ def uneven_link_report():
 
 
 @pytest.mark.slow
-def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_report, request):
-    assert uneven_link_report["max_window_bytes"] < MAX_CAP_RATIO * uneven_link_report["traffic_cap_bytes"]
-    request.applymarker(LAGGING_NODE_EXCEEDS_CAP)
+def test_uneven_links_with_joiners_keep_the_cap_on_another_seed(uneven_link_report):
     assert uneven_link_report["violations"] == []
 
 
