@@ -9,7 +9,9 @@ from loom_mesh.membership.task_meter import TaskMeter
 NETWORK_SECONDS = 10
 
 
-def run_pipeline(meter, depth, task_seconds, training_seconds, first_epoch=1, stall_seconds=0, apply_seconds=0.0):
+def run_pipeline(
+    meter, depth, task_seconds, training_seconds, first_epoch=1, stall_seconds=0, apply_seconds=0.0, min_seconds=None
+):
     """Return the declarations and the lateness after 30 epochs. A stall is a failed view in every second epoch."""
     times, attestation_time, overlap_count = [0.0] * depth, 0.0, max(1, depth - 1)
     merged = SimpleNamespace(commitments=(b"update",))
@@ -24,7 +26,8 @@ def run_pipeline(meter, depth, task_seconds, training_seconds, first_epoch=1, st
         is_late = meter.record_attestation(assignment, attestation_time)
         meter.record_finalization(SimpleNamespace(epoch=epoch, recent=[merged]), times[-1], has_failed_view)
     state = SimpleNamespace(controls=SimpleNamespace(max_task_seconds=1000))
-    local = SimpleNamespace(state=state, timing=SimpleNamespace(apply_seconds=apply_seconds))
+    config = SimpleNamespace(min_task_seconds=min_seconds)
+    local = SimpleNamespace(state=state, config=config, timing=SimpleNamespace(apply_seconds=apply_seconds))
     return meter.create_declarations(local), is_late
 
 
@@ -45,6 +48,11 @@ def test_failed_views_do_not_lengthen_the_declared_duration():
 def test_task_outlasts_the_fixed_work_of_a_node():
     (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, apply_seconds=5)
     assert declaration.milliseconds == 30_000
+
+
+def test_task_lasts_at_least_the_configured_minimum():
+    (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, min_seconds=26)
+    assert declaration.milliseconds == 26_000
 
 
 @pytest.mark.parametrize(
