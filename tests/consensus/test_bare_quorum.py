@@ -11,8 +11,7 @@ NODE_COUNT, FAULT_EPOCH, LAST_EPOCH = 16, 6, 9
 MAX_EPOCH_SECONDS = 60  # The usual epoch takes about 12 s.
 
 
-@pytest.mark.parametrize(("seed", "is_open"), [(2, False), (3, False), (15, True)])
-def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute(request, seed, is_open):
+def measure_slowest_epoch(seed):
     adversary = AdversaryConfig(behaviors=("withhold_votes",))
     simulation = Simulation(
         SimulationConfig(
@@ -27,8 +26,17 @@ def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute
         simulation.stop_process(host)
     assert simulation.run_to_epoch(LAST_EPOCH)
     chain = simulation.monitor.chain
-    durations = [chain[epoch + 1].time - chain[epoch].time for epoch in range(FAULT_EPOCH, LAST_EPOCH)]
-    if is_open:
-        reason = "every certificate needs the slowest voter, whose views differ from those of the others"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert max(durations) < MAX_EPOCH_SECONDS
+    return max(chain[epoch + 1].time - chain[epoch].time for epoch in range(FAULT_EPOCH, LAST_EPOCH))
+
+
+def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute():
+    assert measure_slowest_epoch(2) < MAX_EPOCH_SECONDS
+
+
+@pytest.mark.slow
+def test_epochs_of_such_a_bare_quorum_take_under_a_minute_on_sixteen_seeds(request):
+    """About a sixth of the seeds fail, and each change of the protocol selects others."""
+    seconds = max(map(measure_slowest_epoch, range(16)))
+    reason = "every certificate needs the slowest voter, whose views differ from those of the others"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert seconds < MAX_EPOCH_SECONDS

@@ -74,3 +74,11 @@ def test_spread_grows_with_long_tasks(estimator):
         estimator.record_epoch(240)
         estimator.record_phase(PhaseSeconds(3, 2), REGISTRY_SIZE)
     assert estimator.estimate_timing().spread_seconds == 30
+
+
+def test_five_default_blocks_lengthen_the_usual_epoch_by_under_a_third(estimator):
+    for _ in range(7):
+        estimator.record_epoch(20)
+    for seconds in (70, 120, 150, 180, 230):
+        estimator.record_epoch(seconds, has_failed_view=True)
+    assert 20 < estimator.estimate_timing().epoch_seconds < 20 * 4 / 3

@@ -109,7 +109,7 @@ class Lifecycle:
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
         services = self._services
         if is_live and self._was_live:
-            services.estimator.record_epoch(services.progress.count_idle_seconds())
+            services.estimator.record_epoch(services.progress.count_idle_seconds(), certificate.topic.index > 0)
         services.poller.close_epoch()
         services.tip, self._was_live = tip, is_live
         services.progress.record_finalization(tip.state.epoch)

@@ -78,7 +78,9 @@ class Services:
         membership_log = read_membership_log(archive)
         self._membership_store = MembershipStore(self.writer, membership_log)
         applicant = Applicant(settings.name, settings.ticket, self.create_initial_profile())
-        self.consensus = ConsensusService(outbox, local, transport.list_contacts, self._find_certificate)
+        self.consensus = ConsensusService(
+            outbox, local, transport.list_contacts, transport.get_silent_seconds, self._find_certificate
+        )
         self.membership = Membership(outbox, local, self.consensus.broadcast, applicant, membership_log)
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)

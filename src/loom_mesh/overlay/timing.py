@@ -20,6 +20,7 @@ HOP_RANGE = 3  # A measured hop stays within this factor of the planned transmis
 ROOFLINE_FACTOR = 2  # Until epochs are measured, they are assumed to take this multiple of the least possible time.
 CEILING_FACTOR = 4
 FLOOR_FACTOR = 1.4
+MAX_FAILED_EPOCH_FACTOR = 1.2  # Above 1, so that the estimate still follows a mesh whose first views always fail.
 MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls that correct them without bound.
 MIN_EPOCH_SHARE = 0.65  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
 MAX_RETRY_EPOCHS = 2
@@ -84,7 +85,10 @@ class TimingEstimator:
         self._hop_samples.append(min(seconds.commit / count_phase_hops(node_count), ceiling))
         self._spread_samples.append(seconds.prepare - seconds.commit)
 
-    def record_epoch(self, seconds: float) -> None:
+    def record_epoch(self, seconds: float, has_failed_view: bool = False) -> None:
+        """An epoch with a failed view consists of timeouts, which would otherwise lengthen the next ones."""
+        if has_failed_view and len(self._epoch_samples) >= MIN_SAMPLE_COUNT:
+            seconds = min(seconds, MAX_FAILED_EPOCH_FACTOR * self.estimate_timing().epoch_seconds)
         self._epoch_samples.append(seconds)
 
     def record_task(self, seconds: float) -> None:
