@@ -77,6 +77,7 @@ def test_spread_grows_with_long_tasks(estimator):
 
 
 def test_five_default_blocks_lengthen_the_usual_epoch_by_under_a_third(estimator):
+    estimator.record_task(15)
     for _ in range(7):
         estimator.record_epoch(20)
     for seconds in (70, 120, 150, 180, 230):
