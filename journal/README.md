@@ -69,6 +69,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Exchange and traffic
 
 - [An overlay that keeps the cap by construction](lean-overlay.md)
+- [Operations on the broadcast tree](one-broadcast.md)
 - [Revocable credit on one counter](revocable-credit.md)
 - [One traffic budget](traffic-budget.md)
 - [Gossip rounds among many groups](exchange-rounds.md)
