@@ -109,7 +109,7 @@ def test_windows_leave_the_reserve_that_the_budget_enforces():
     budget, limit_bytes = TrafficBudget(plan.usable_traffic_bytes, counters), plan.usable_traffic_bytes
     budget.set_view_reserve(limit_bytes)
     reserve_bytes = plan.windows.upper_aggregator.fixed_bytes["reserve for failed views"]
-    assert limit_bytes - budget.get_available_bytes(TrafficAccount.DOWNLOAD) == pytest.approx(reserve_bytes, abs=1)
+    assert limit_bytes - budget.get_available_bytes(TrafficAccount.BLOCK_DATA) == pytest.approx(reserve_bytes, abs=1)
 
 
 def test_groups_beyond_the_usual_count_cost_no_payload():

@@ -12,15 +12,18 @@ from loom_mesh.chain.assignment import append_assignment
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.state import Assignment
+from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "usable_traffic_bytes", "window_limit_bytes"}
 EXCEEDS_CAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stalled node renews its full window")
+BENCHMARK_PATH = Path(__file__).parents[2] / "scenarios" / "benchmark-64.toml"
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
@@ -65,12 +68,12 @@ def test_pause_of_ten_epochs_needs_no_more_than_one_allowance(outbound_only_frac
     assert max(window_bytes) < simulation.genesis.plan.traffic_cap_bytes
 
 
-def drop_locks_of_epoch_8(monkeypatch, view_count):
+def drop_locks(monkeypatch, view_count, epochs=(8,)):
     accept_certificate = Consensus._accept_certificate
 
     def drop_early_locks(consensus, certificate, sender=None):
         topic = certificate.topic
-        if (topic.kind, topic.epoch) != (Kind.PREPARE, 8) or topic.index >= view_count:
+        if topic.kind != Kind.PREPARE or topic.epoch not in epochs or topic.index >= view_count:
             accept_certificate(consensus, certificate, sender)
 
     monkeypatch.setattr(Consensus, "_accept_certificate", drop_early_locks)
@@ -85,7 +88,7 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     monkeypatch, request, outbound_only_fraction, failure_count, seed, is_open
 ):
     simulation = start_mesh(outbound_only_fraction, seed)
-    drop_locks_of_epoch_8(monkeypatch, failure_count * VIEWS_PER_ROUND)
+    drop_locks(monkeypatch, failure_count * VIEWS_PER_ROUND)
     assert simulation.run_to_epoch(9)
     assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
     max_bytes, cap_bytes = max(simulation.monitor.records.window_bytes), simulation.genesis.plan.traffic_cap_bytes
@@ -121,7 +124,7 @@ def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monke
     monkeypatch.setattr(transition, "append_assignment", assign_attacker)
     monkeypatch.setattr(Assignment, "get_leader", select_attacker)
     if drops_locks:
-        drop_locks_of_epoch_8(monkeypatch, VIEWS_PER_ROUND)
+        drop_locks(monkeypatch, VIEWS_PER_ROUND)
     assert simulation.run_to_epoch(10)
     view = simulation.monitor.chain[8].entry.certificate.topic.index
     may_lock = behavior == "equivocate" and not drops_locks  # One of an equivocator's blocks can get a quorum.
@@ -162,3 +165,20 @@ def test_attackers_that_drain_credit_cause_no_overrun_and_no_stall():
     monitor = simulation.monitor
     assert monitor.records.sent_bytes_by_type["transport Grant"] > 0
     assert monitor.records.violations == monitor.judge_progress().failures == []
+
+
+def simulate_benchmark(node_count):
+    overrides = ["time_compression=1", f"node_count={node_count}", 'data={source="synthetic",location=""}']
+    return Simulation(convert_scenario(read_scenario(BENCHMARK_PATH, overrides)))
+
+
+@pytest.mark.slow
+def test_mesh_merges_again_within_two_epochs_of_three_default_blocks(monkeypatch):
+    simulation = simulate_benchmark(node_count=96)
+    drop_locks(monkeypatch, VIEWS_PER_ROUND, epochs=(8, 9, 10))
+    assert simulation.run_to_epoch(17)
+    chain, records = simulation.monitor.chain, simulation.monitor.records
+    assert [chain[epoch].entry.block.view for epoch in (8, 9, 10)] == [VIEWS_PER_ROUND] * 3
+    assert all(len(chain[epoch].entry.manifest) == len(chain[7].entry.manifest) > 0 for epoch in range(13, 18))
+    assert chain[17].time - chain[12].time < 5 * (chain[10].time - chain[7].time) / 3 / 2
+    assert records.violations == []

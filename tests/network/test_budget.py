@@ -146,15 +146,16 @@ def test_exchange_that_fills_the_window_blocks_neither_serving_nor_a_resync(budg
     assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES - MIN_CREDIT_BYTES
 
 
-@pytest.mark.parametrize(("inbound_bytes", "upload_bytes"), [(20_000, 64_000), (60_000, 24_000), (90_000, 10_000)])
-def test_uploads_leave_room_for_the_usual_downloads_until_a_view_fails(budget, counters, inbound_bytes, upload_bytes):
+@pytest.mark.parametrize("inbound_bytes", [0, 90_000])
+def test_traffic_of_earlier_windows_takes_nothing_from_uploads(budget, counters, inbound_bytes):
     budget.set_view_reserve(20_000)
     for _ in range(5):
         counters.received_bytes += inbound_bytes
         budget.start_window()
-    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == upload_bytes
-    budget.has_failed_view = True
-    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == LIMIT_BYTES - 20_000
+    assert budget.try_spend(TrafficAccount.EXCHANGE, 44_000)
+    counters.sent_bytes += 44_000
+    assert budget.get_available_bytes(TrafficAccount.EXCHANGE) == 0
+    assert budget.get_available_bytes(TrafficAccount.BLOCK_DATA) == 45_000
 
 
 def test_operations_keep_their_guarantee_in_a_window_without_spare_bytes(budget, counters):

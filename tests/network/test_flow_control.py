@@ -193,7 +193,7 @@ def test_revocation_drops_the_pushes_that_are_still_queued(network):
     sender, receiver = network.add_host(), network.add_host(peer_quota_bytes=20_000)
     receiver.endpoint.sent_bytes = receiver.limits.window_limit_bytes
     route_messages(receiver)
-    account = TrafficAccount.DOWNLOAD
+    account = TrafficAccount.BLOCK_DATA
     for _ in range(30):
         sender.endpoint.send_message(receiver.peer, bytes([account]) * 500, Priority.BULK, account=account)
     network.advance_time(20)

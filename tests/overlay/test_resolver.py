@@ -191,6 +191,19 @@ def test_one_lease_serves_many_chunks(scheduler, create_node):
     assert node.sent_counts == {ChunkLease: 2}
 
 
+def test_push_without_credit_leaves_soon_after_the_grant(scheduler, create_node):
+    node, parent, key = create_node(), create_node(), ChunkKey(0, 0)
+    parent.server.get_push_account = lambda _: TrafficAccount.BLOCK_DATA
+    parent.is_throttled = lambda *_: scheduler.now < 10
+    node.resolver.expect_chunk(key, CHUNK_BYTES, parent.key, functools.partial(node.accept_chunk, key))
+    scheduler.advance_time(1)
+    parent.accept_chunk(key, None, create_chunk(key))
+    scheduler.advance_time(9)
+    assert key not in node.chunks
+    scheduler.advance_time(3)
+    assert key in node.chunks
+
+
 def test_parent_is_replaced_after_two_consecutive_misses(scheduler, create_node):
     node, parent, backup = create_node(), create_node(), create_node()
     for index, holder in enumerate([parent, backup, parent, backup]):

@@ -57,6 +57,10 @@ def is_output_stream(stream: int) -> bool:
     return stream > FIRST_EXCHANGE_STREAM and not is_attestation_stream(stream)
 
 
+def get_part_account(key: ChunkKey, tip_epoch: int) -> TrafficAccount:
+    return TrafficAccount.BLOCK_DATA if key.index <= tip_epoch + 1 else TrafficAccount.EXCHANGE
+
+
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
     try:
         return msgspec.msgpack.decode(data, type=record_type)
@@ -82,7 +86,7 @@ class Channel:
         self.outbox, self.local, self._transport = outbox, local, transport
         account = TrafficAccount.EXCHANGE
         self.resolver = Resolver(
-            outbox, transport, TrafficAccount.DOWNLOAD, self._get_peer, local.timing, self._count_download_reserve
+            outbox, transport, TrafficAccount.BLOCK_DATA, self._get_peer, local.timing, self._count_download_reserve
         )
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
@@ -343,7 +347,9 @@ class Channel:
 
     def _get_account(self, key: ChunkKey) -> TrafficAccount:
         """Parts can use up their account. Attestations, which have few holders, must still pass."""
-        return TrafficAccount.CONSENSUS if is_attestation_stream(key.stream) else TrafficAccount.EXCHANGE
+        if is_attestation_stream(key.stream):
+            return TrafficAccount.CONSENSUS
+        return get_part_account(key, self.local.state.epoch)
 
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch."""

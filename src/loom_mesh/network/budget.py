@@ -23,9 +23,9 @@ class TrafficAccount(IntEnum):
     MEMBERSHIP = auto()  # Operations on their way to a leader.
     RETRY = auto()  # Repeated votes, and the timeouts of later rounds.
     RESYNC = auto()  # This node's downloads while it is behind.
-    DOWNLOAD = auto()  # The sketches and deltas that this node requests, or that peers push to it.
+    BLOCK_DATA = auto()  # The sketches and deltas of the next block, and all that this node requests.
     SYNC = auto()  # Serving nodes that are behind, and repair of old history.
-    EXCHANGE = auto()  # Uploads of sketches and deltas.
+    EXCHANGE = auto()  # Uploads and pushes for later blocks.
 
 
 class TrafficCounters(Protocol):
@@ -43,7 +43,7 @@ _RESERVE_SHARES = {
     TrafficAccount.MEMBERSHIP: 0.55,
     TrafficAccount.RETRY: 0.55,
     TrafficAccount.RESYNC: 0.55,
-    TrafficAccount.DOWNLOAD: 0.55,
+    TrafficAccount.BLOCK_DATA: 0.55,
     TrafficAccount.SYNC: 0.8,
     TrafficAccount.EXCHANGE: 1.0,
 }
@@ -58,30 +58,11 @@ MIN_CREDIT_BYTES = 4000
 RENEWAL_SHARE = 0.5  # Per period of a stall, or missed epoch. P5 allows the whole cap for each.
 # Peers can make a node spend from these accounts, so each has a ceiling.
 _CEILING_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.3}
-# Beyond these guarantees, an account gets only what the rest of a usual epoch does not need.
-_GUARANTEE_SHARES = {TrafficAccount.MEMBERSHIP: 0.1, TrafficAccount.EXCHANGE: 0.1}
+MEMBERSHIP_SHARE = 0.1  # Beyond this guarantee, operations get only spare bytes.
 _UPKEEP_SHARES = {TrafficAccount.TRANSPORT: 0.03, TrafficAccount.POLLING: 0.015}  # Per period.
 MAX_INBOUND_SHARE = 0.7  # In a window that has exceeded the cap, further unrequested bytes close no account.
-FIRST_USUAL_SHARE = 0.4  # Assumed for an epoch until windows have been measured.
+USUAL_SHARE = 0.4  # EXCHANGE leaves it to the rest of an epoch. It is also assumed until windows have been measured.
 USUAL_SAMPLE_COUNT = 5
-
-
-class _UsualTraffic:
-    """Predicts the rest of a window from the recent healthy ones, without what `accounts` spend."""
-
-    def __init__(self, first_bytes: int, *accounts: TrafficAccount) -> None:
-        self._accounts, self._usual_bytes = accounts, first_bytes
-        self._samples = deque([first_bytes], maxlen=USUAL_SAMPLE_COUNT)
-
-    def record_window(self, used_bytes: int, spent_bytes: Counter[TrafficAccount]) -> None:
-        self._samples.append(self._count_other_bytes(used_bytes, spent_bytes))
-        self._usual_bytes = statistics.median_high(self._samples)
-
-    def estimate_remaining_bytes(self, used_bytes: int, spent_bytes: Counter[TrafficAccount]) -> int:
-        return max(0, self._usual_bytes - self._count_other_bytes(used_bytes, spent_bytes))
-
-    def _count_other_bytes(self, used_bytes: int, spent_bytes: Counter[TrafficAccount]) -> int:
-        return max(0, used_bytes - sum(spent_bytes[account] for account in self._accounts))
 
 
 class TrafficBudget:
@@ -91,9 +72,7 @@ class TrafficBudget:
         self._reserved_bytes = self._view_reserve_bytes = 0
         self._window_limit_bytes = limit_bytes  # With its renewals.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
-        first_bytes = int(FIRST_USUAL_SHARE * limit_bytes)
-        self._besides_uploads = _UsualTraffic(first_bytes, TrafficAccount.EXCHANGE)
-        self._besides_spare = _UsualTraffic(first_bytes, TrafficAccount.MEMBERSHIP, TrafficAccount.SYNC)
+        self._usual_samples = deque([int(USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         self.window_index = self.epoch = 0
         self.on_allowance: Callable[[], None] = lambda: None  # Called after each start and renewal of a window.
@@ -102,8 +81,7 @@ class TrafficBudget:
     def start_window(self, epoch: int = 0) -> None:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
         if not (self.has_failed_view or self.is_extended() or self.lag_epoch_count):
-            for traffic in (self._besides_uploads, self._besides_spare):
-                traffic.record_window(self._count_committed_bytes(), self._spent_bytes)
+            self._usual_samples.append(self._count_usual_bytes())
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._reset_window()
         self.on_allowance()
@@ -154,7 +132,7 @@ class TrafficBudget:
 
     def count_spare_bytes(self) -> int:
         """Return what remains below the level of EXCHANGE once this window has had the traffic of a usual one."""
-        expected_bytes = self._besides_spare.estimate_remaining_bytes(self._count_committed_bytes(), self._spent_bytes)
+        expected_bytes = max(0, statistics.median_high(self._usual_samples) - self._count_usual_bytes())
         return self._count_free_bytes() - self._get_reserve_bytes(TrafficAccount.EXCHANGE) - expected_bytes
 
     def get_spent_share(self, account: TrafficAccount) -> float:
@@ -203,7 +181,7 @@ class TrafficBudget:
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._window_limit_bytes, self._requested_bytes, self._excluded_bytes = self._limit_bytes, 0, 0
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
-        self.has_failed_view = False  # Uploads may then be repairs, and the window is no sample of a usual one.
+        self.has_failed_view = False  # The window is then no sample of a usual one.
         self.credit_bytes = 0  # What the known senders can still send before a revocation reaches them.
         self._upkeep_bytes = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
@@ -215,26 +193,18 @@ class TrafficBudget:
         if account <= TrafficAccount.CONSENSUS and self._is_over_cap():
             return self._window_limit_bytes - self._spent_bytes[account]
         free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
-        if account is TrafficAccount.RESYNC:
-            return free_bytes + max(0, self._get_lag_bytes() - self._spent_bytes[account])
-        unspent_bytes = int(_GUARANTEE_SHARES.get(account, 0) * self._limit_bytes) - self._spent_bytes[account]
+        spent_bytes, max_bytes = self._spent_bytes[account], _CEILING_SHARES.get(account, 1) * self._window_limit_bytes
         match account:
+            case TrafficAccount.RESYNC:
+                return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
             case TrafficAccount.SYNC:
-                free_bytes = min(free_bytes, max(unspent_bytes + self.sync_guarantee_bytes, self.count_spare_bytes()))
-            case TrafficAccount.MEMBERSHIP:
-                free_bytes = min(free_bytes, max(unspent_bytes, self.count_spare_bytes()))
-            case TrafficAccount.EXCHANGE if not self.has_failed_view:
-                free_bytes = min(free_bytes, max(unspent_bytes, self._count_upload_bytes()))
-        ceiling_bytes = int(_CEILING_SHARES.get(account, 1) * self._window_limit_bytes)
-        return min(free_bytes, ceiling_bytes - self._spent_bytes[account])
-
-    def _count_upload_bytes(self) -> int:
-        """Return the uploads with which a usual epoch ends at the level of SYNC."""
-        reserve_bytes = self._get_reserve_bytes(TrafficAccount.SYNC)
-        expected_bytes = self._besides_uploads.estimate_remaining_bytes(
-            self._count_committed_bytes(), self._spent_bytes
-        )
-        return self._count_free_bytes() - reserve_bytes - expected_bytes
+                max_bytes = max(self.sync_guarantee_bytes, spent_bytes + self.count_spare_bytes())
+            case TrafficAccount.MEMBERSHIP if spent_bytes + self.count_spare_bytes() < max_bytes:
+                max_bytes = max(MEMBERSHIP_SHARE * self._limit_bytes, spent_bytes + self.count_spare_bytes())
+            case TrafficAccount.EXCHANGE:  # Measured traffic would include the repairs that refused uploads cause.
+                spent_bytes += self._spent_bytes[TrafficAccount.BLOCK_DATA]
+                max_bytes -= USUAL_SHARE * self._limit_bytes + self._get_reserve_bytes(TrafficAccount.SYNC)
+        return min(free_bytes, int(max_bytes) - spent_bytes)
 
     def _count_upkeep_room_bytes(self) -> int:
         if self._is_over_cap():
@@ -265,8 +235,12 @@ class TrafficBudget:
         resync_bytes = self.lag_epoch_count and min(self._get_lag_bytes(), self._spent_bytes[TrafficAccount.RESYNC])
         return self._counters.received_bytes - self._start_received_bytes - self._excluded_bytes - resync_bytes
 
-    def _count_committed_bytes(self) -> int:
-        return self._count_sent_bytes() + self._counters.count_unsent_bytes() + self._count_inbound_bytes()
+    def _count_usual_bytes(self) -> int:
+        """Return this window's bytes besides those of the accounts that use spare ones."""
+        byte_count = self._count_sent_bytes() + self._counters.count_unsent_bytes() + self._count_inbound_bytes()
+        return max(
+            0, byte_count - self._spent_bytes[TrafficAccount.SYNC] - self._spent_bytes[TrafficAccount.MEMBERSHIP]
+        )
 
     def _is_over_cap(self) -> bool:
         """Refusing votes can then no longer keep P5, and would let the peers that have caused it stall the mesh."""

@@ -3,7 +3,14 @@
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.messages import Acknowledgement, Announcement, BroadcastRequest, Contribution, Message
+from loom_mesh.network.messages import (
+    Acknowledgement,
+    Announcement,
+    BroadcastRequest,
+    Contribution,
+    Message,
+    ViewStatus,
+)
 
 
 def get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
@@ -23,14 +30,16 @@ def get_certificate_account(message: Certificate | Announcement | BroadcastReque
 
 
 def find_charged_account(message: Message) -> TrafficAccount | None:
-    """Return the sender's account. A full node still votes and requests, but others can aggregate and relay for it."""
+    """Return the sender's account. A full node still votes, announces and requests. Others aggregate and relay."""
     match message:
         case Contribution(level=0, needs_acknowledgement=False) if get_vote_account(message) is TrafficAccount.DECISION:
             return TrafficAccount.FINALITY
         case Contribution() | Acknowledgement():
             return get_vote_account(message)
-        case BroadcastRequest():
+        case ViewStatus():
+            return TrafficAccount.FINALITY
+        case Announcement() | BroadcastRequest():
             return get_certificate_account(message)
-        case Certificate() | Announcement():
-            return max(TrafficAccount.DECISION, get_certificate_account(message))
+        case Certificate():
+            return TrafficAccount.DECISION
     return None

@@ -1,7 +1,7 @@
 """The routing table: for each message, the account of its credit, and its receivers with their sender classes."""
 
 from loom_mesh.chain.records import Certificate
-from loom_mesh.exchange.channel import is_output_stream
+from loom_mesh.exchange.channel import get_part_account, is_output_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, Chunk, ChunkAction, ChunkRequest
 from loom_mesh.network.interface import Peer
@@ -94,6 +94,11 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
     def handle_exchange_message(node_id: int, message: ChunkMessage | ResultVote) -> None:
         services.exchange.handle_message(node_id, message)
 
+    def get_exchange_account(message: ChunkMessage) -> TrafficAccount | None:
+        is_request = isinstance(message, ChunkRequest) and message.action != ChunkAction.CANCEL
+        is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
+        return get_part_account(message.key, services.local.state.epoch) if is_request or is_part else None
+
     def handle_sync_message(peer: Peer, message: ChunkMessage) -> None:
         sync.handle_message(peer.transport_key, message, services.tickets.is_admitted(peer.transport_key))
 
@@ -110,7 +115,7 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
     merge_auditor = create_receiver(senders.match_account, services.merge_auditor.handle_message)
     router.add_route(ResultVote, None, exchange)
     router.add_route(ChunkMessage, _get_transfer_account, merge_auditor, condition=_is_merge_input)
-    router.add_route(ChunkMessage, _get_transfer_account, exchange, condition=_is_exchange_chunk)
+    router.add_route(ChunkMessage, get_exchange_account, exchange, condition=_is_exchange_chunk)
     router.add_route(ChunkMessage, _get_transfer_account, create_receiver(senders.match_any, handle_sync_message))
     router.add_route(
         CustodyQuery | CustodyReport,
@@ -140,9 +145,7 @@ def _get_transfer_account(
         case CustodyQuery():
             return MEMBERSHIP
         case ChunkRequest() if message.action != ChunkAction.CANCEL:
-            return TrafficAccount.EXCHANGE if _is_exchange_chunk(message) else TrafficAccount.SYNC
-        case Chunk() if _is_exchange_chunk(message) and is_output_stream(message.key.stream):
-            return TrafficAccount.DOWNLOAD
+            return TrafficAccount.SYNC
     return None
 
 

@@ -17,12 +17,14 @@ from loom_mesh.network.chunks import (
 )
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.effects import Outbox
+from loom_mesh.overlay.timers import Timers
 
 MAX_OPEN_QUERY_COUNT = 64
 MAX_QUEUED_CHUNK_COUNT = 2  # A request that would wait for more chunks of its size is refused...
 MIN_QUEUE_BYTES = 2000  # ...unless the queue is this short.
 URGENT_PEER_SHARE = 1 / 8  # Of `max_peer_bytes`. Further replies do not overtake bulk data.
 STATUS_BYTES = 100  # Upper bound on a ChunkStatus at IP level.
+MIN_CREDIT_WAIT_SECONDS = 0.1
 OFFERS_PER_CHUNK = 3  # For queries that precede the chunk. More would draw requests that must be refused.
 
 PeerId = TypeVar("PeerId", bound=Hashable)
@@ -48,7 +50,7 @@ class ChunkServer(Generic[PeerId]):
 
         `count_reserved_bytes` tells how much of the account a chunk must leave for more urgent transfers.
         """
-        self._outbox, self._transport, self._account = outbox, transport, account
+        self._outbox, self._transport, self._timers = outbox, transport, Timers(outbox)
         self.get_push_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
         self.estimate_size: Callable[[PeerId, ChunkKey], int | None] = self._read_size  # None: not available.
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
@@ -64,6 +66,9 @@ class ChunkServer(Generic[PeerId]):
     def start_window(self) -> None:
         """Call when the traffic budget has been renewed."""
         self._served_bytes.clear()
+        self._resume_pushes()
+
+    def _resume_pushes(self) -> None:
         pushes, self._deferred_pushes = self._deferred_pushes, []
         self._push_chunks(sorted((push for push in pushes if self._read_chunk(*push)), key=lambda push: push[1].index))
 
@@ -145,9 +150,16 @@ class ChunkServer(Generic[PeerId]):
         is_heavy_user = self._served_bytes[peer] > URGENT_PEER_SHARE * self.max_peer_bytes
         return max(self._get_priority(key), Priority.BULK if is_heavy_user else Priority.CONTROL)
 
+    def _get_reply_account(self, key: ChunkKey) -> TrafficAccount:
+        """Any peer can cause a reply, so none may use the bytes of consensus."""
+        return max(self.get_push_account(key), TrafficAccount.BLOCK_DATA)
+
     def _can_reply(self, peer: PeerId, key: ChunkKey, byte_count: int) -> bool:
-        available_bytes = self._transport.budget.get_available_bytes(self._account) - self._count_reserved_bytes(key)
-        return byte_count <= available_bytes and self._served_bytes[peer] < self.max_peer_bytes
+        available_bytes = self._transport.budget.get_available_bytes(self._get_reply_account(key))
+        return (
+            byte_count + self._count_reserved_bytes(key) <= available_bytes
+            and self._served_bytes[peer] < self.max_peer_bytes
+        )
 
     def _send_reply(self, peer: PeerId, reply: Chunk | ChunkStatus, priority: Priority) -> bool:
         data_bytes = len(reply.data) if isinstance(reply, Chunk) else 0
@@ -156,7 +168,9 @@ class ChunkServer(Generic[PeerId]):
             return False
         self._served_bytes[peer] += byte_count
         self.sent_data_bytes += data_bytes
-        self._outbox.send_to_peer(self._get_peer(peer), reply, self._account, priority, (peer, reply.key))
+        self._outbox.send_to_peer(
+            self._get_peer(peer), reply, self._get_reply_account(reply.key), priority, (peer, reply.key)
+        )
         return True
 
     def _push_chunks(self, pushes: list[tuple[PeerId, ChunkKey]]) -> None:
@@ -166,13 +180,15 @@ class ChunkServer(Generic[PeerId]):
             data, receiver, account = self._read_chunk(peer, key), self._get_peer(peer), self.get_push_account(key)
             byte_count = estimate_wire_bytes(len(data or b""))
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
-            is_refused = account is TrafficAccount.EXCHANGE and self._transport.is_throttled(
-                receiver.transport_key, TrafficAccount.DOWNLOAD
-            )
+            is_part = account in (TrafficAccount.BLOCK_DATA, TrafficAccount.EXCHANGE)
+            is_refused = is_part and self._transport.is_throttled(receiver.transport_key, account)
             if data is None:
                 self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
             elif is_refused or byte_count + self._count_reserved_bytes(key) > available_bytes:
                 self._deferred_pushes.append((peer, key))
+                if is_refused:  # The receiver's window can start a moment after this node's.
+                    delay = max(MIN_CREDIT_WAIT_SECONDS, MIN_QUEUE_BYTES / self._transport.uplink_bytes_per_second)
+                    self._timers.schedule("credit", delay, self._resume_pushes)
             else:
                 queued_bytes += byte_count
                 self.sent_data_bytes += len(data)
