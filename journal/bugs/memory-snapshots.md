@@ -40,3 +40,14 @@ running member retransmitted its last 10 s of messages to every restored peer, a
 | Also, every wait of the check lasts three times as long after a jump of the clock | 0 of 20, 0 of 14, and 0 of 6 with 22 nodes |
 
 The waits are still bounded, so one running member cannot warn an arbitrary number of restored ones.
+
+## The test restarted the original
+
+A snapshot's original keeps running with the same session keys, but the test let a new process continue, which peers then told from the
+restored one. With copied sessions, all 6 runs of a restored quorum forked or voted twice, and 2 of 3 single nodes signed (simulated).
+The restored process repeated sequence numbers, and so nonces, and peers dropped its queries as replays without a reply. Before the
+handshake, the numbers had followed the clock.
+
+A jump of the clock now skips 1,024 numbers per second. Where that would expire the keys, the session starts anew instead. Dropping the keys
+after every jump was rejected: each short suspension would cost a handshake per peer, and look like a second process with the same key.
+A datagram that leaves before the node's first event still repeats a nonce, which reveals the XOR of two plaintexts.

@@ -1,5 +1,7 @@
 """A snapshot of a whole disk leaves no local trace, so each start asks peers before it signs."""
 
+import copy
+
 import msgspec
 import pytest
 
@@ -120,12 +122,25 @@ def test_stalled_node_that_has_discarded_its_log_names_the_migration():
     assert simulation.run_until(lambda: "loom migrate" in (host.process.core.get_status().stall_reason or ""), 400)
 
 
-def take_memory_snapshot(simulation, host):
-    """Freeze the process and let a new one continue. Return a function that restores the frozen one with its disk."""
+def copy_sessions(source, target):
+    for session in source._sessions:
+        copied, keys = target._sessions.open_session(session.transport_key), (session.keys, session.receive_keys)
+        copied.keys, copied.receive_keys = copy.deepcopy(keys)
+        for name in ("session_id", "next_sequence", "highest_sequence", "received_mask"):
+            setattr(copied, name, getattr(session, name))
+
+
+def take_memory_snapshot(simulation, host, keeps_sessions=False):
+    """Freeze the process and let a new one continue. Return a function that restores the frozen one with its disk.
+
+    With `keeps_sessions`, the new one uses up the sequence numbers of the frozen one, as if no restart had occurred.
+    """
     process, receiver = host.process, host.link.receiver
     process.clock.set_paused(True)
     take_snapshots([host])
     simulation.start_process(host)
+    if keeps_sessions:
+        copy_sessions(process.endpoint, host.process.endpoint)
 
     def restore_snapshot():
         simulation.stop_process(host)
@@ -138,27 +153,32 @@ def take_memory_snapshot(simulation, host):
     return restore_snapshot
 
 
+@pytest.mark.parametrize("keeps_sessions", [False, True])
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12)])
-def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs(node_count, restored_count, seed):
+def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs(
+    node_count, restored_count, seed, keeps_sessions
+):
     simulation = Simulation(create_small_config(node_count=node_count, seed=seed))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
-    restorations = [take_memory_snapshot(simulation, host) for host in simulation.hosts[:restored_count]]
+    hosts = simulation.hosts[:restored_count]
+    restorations = [take_memory_snapshot(simulation, host, keeps_sessions) for host in hosts]
     assert simulation.run_to_epoch(16)
     for restore_snapshot in restorations:
         restore_snapshot()
     assert not simulation.run_until(lambda: list_forks(simulation), 120)
 
 
+@pytest.mark.parametrize("keeps_sessions", [False, True])
 @pytest.mark.parametrize(("seed", "has_clock_advanced"), [(0, True), (1, True), (2, True), (0, False)])
 def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_voted_since(
-    seed, has_clock_advanced, monkeypatch, request
+    seed, has_clock_advanced, keeps_sessions, monkeypatch, request
 ):
     simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
     aggregators = simulation.hosts[0].process.core.consensus.list_vote_aggregators(0)
     host, *others = (host for host in simulation.hosts if host.index not in aggregators)
-    restore_snapshot = take_memory_snapshot(simulation, host)
+    restore_snapshot = take_memory_snapshot(simulation, host, keeps_sessions)
     for other in others[:3]:
         other.process.core.consensus.instance._cast_votes = lambda: None
     simulation.advance_time(120)

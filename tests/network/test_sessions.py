@@ -53,6 +53,25 @@ def test_keys_rotate_with_time(network):
     assert len(used_keys) == len(receiver.payloads) == 3
 
 
+@pytest.mark.parametrize("seconds", [20, 900, 100_000])
+def test_restored_process_repeats_no_nonce_and_loses_no_message(network, seconds):
+    sender, receiver = (network.add_node(PUBLIC, is_founder=True) for _ in range(2))
+    for index in range(12):  # Each snapshot precedes the message b"original".
+        sender.endpoint.send_message(receiver.peer, b"first", Priority.CONTROL)
+        network.advance_time(1)
+        session = sender.endpoint._sessions.get_session(receiver.key)
+        next_sequence = session.next_sequence
+        sender.endpoint.send_message(receiver.peer, b"original", Priority.CONTROL)
+        network.advance_time(seconds)
+        session.next_sequence = next_sequence
+        sender.endpoint.handle_clock_jump(seconds)
+        for host, other in ((sender, receiver), (receiver, sender)):
+            host.endpoint.send_message(other.peer, bytes([index]), Priority.CONTROL)
+            network.advance_time(5)
+            assert other.payloads[-1] == bytes([index])
+    assert len(receiver.payloads) == 3 * len(sender.payloads) == 36
+
+
 @pytest.mark.parametrize("restarted_index", [0, 1])
 def test_restart_of_either_side_loses_no_later_message(network, restarted_index):
     hosts = [network.add_node(PUBLIC, is_founder=True) for _ in range(2)]

@@ -149,6 +149,9 @@ class Endpoint:
     def set_stalled(self, is_stalled: bool) -> None:
         self._paths.is_stalled = is_stalled
 
+    def handle_clock_jump(self, seconds: float) -> None:
+        self._sessions.skip_sequences(seconds)
+
     def is_connected(self, transport_key: bytes) -> bool:
         session = self._sessions.get_session(transport_key)
         return bool(

@@ -108,6 +108,9 @@ class Transport(Protocol):
     def set_stalled(self, is_stalled: bool) -> None:
         """While true, send keepalives to directory nodes and test silent paths less often."""
 
+    def handle_clock_jump(self, seconds: float) -> None:
+        """This process may be a restored snapshot, whose original has used its sequence numbers for `seconds`."""
+
     def is_connected(self, transport_key: bytes) -> bool:
         """Return whether a message needs no lookup, which costs round trips and about 250 bytes at a public node."""
 

@@ -29,6 +29,7 @@ KEY_LIFETIME_SECONDS = 3600.0  # Plus up to half as much, so that the paths of a
 _SEQUENCE_MODULUS = 1 << 8 * wire.SEQUENCE_BYTES
 _MAX_KEYS = 3  # Confirmed ones of one session, and as many unconfirmed ones.
 MAX_MESSAGES_PER_KEY = _SEQUENCE_MODULUS // 8  # The numbers under `_MAX_KEYS` keys span less than half of the modulus.
+_SKIPPED_SEQUENCES_PER_SECOND = 1024  # More than the mean rate of messages to one peer.
 _CONFLICT_MEMORY_SECONDS = 600.0
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
@@ -295,6 +296,21 @@ class SessionTable:
                 return session, decrypted[0], is_registered, decrypted[1]
         return None
 
+    def skip_sequences(self, seconds: float) -> None:
+        """Skip the numbers that a copy of this process can have used in `seconds`, or else start the session anew."""
+        count = int(seconds * _SKIPPED_SEQUENCES_PER_SECOND)
+        for session in self:
+            if 2 * (count + (session.keys.sent_count if session.keys else 0)) > MAX_MESSAGES_PER_KEY:
+                session.keys, session.receive_keys, session.received_mask = None, (), 0
+                session.session_id, self.memory_start_time = self._generate_session_id(), self._clock.time()
+                continue
+            session.next_sequence = (session.next_sequence + count) % _SEQUENCE_MODULUS
+            if session.keys:
+                session.keys.sent_count += count
+
+    def _generate_session_id(self) -> int:
+        return int.from_bytes(self._suite.generate_bytes(SESSION_ID_BYTES)) >> 1
+
     def _try_count_introduction(self, source_host: str) -> bool:
         if (second := int(self._clock.time())) != self._introduction_second:
             self._introduction_second, self._introduction_count = second, 0
@@ -314,7 +330,7 @@ class SessionTable:
         except ValueError:
             return None
         pair = noise.Pair(self._suite, self._prologue, self._static_key_pair, transport_key, static_secret)
-        session_id = int.from_bytes(self._suite.generate_bytes(SESSION_ID_BYTES)) >> 1
+        session_id = self._generate_session_id()
         return Session(transport_key, pair, session_id, int.from_bytes(self._suite.generate_bytes(wire.SEQUENCE_BYTES)))
 
     def _insert_session(self, session: Session, is_known: bool) -> None:

@@ -90,6 +90,7 @@ class SigningGuard:
 
     def _handle_clock_jump(self, seconds: float) -> None:
         self._services.outbox.record_event("clock_jumped", seconds=round(seconds, 1))
+        self._services.transport.handle_clock_jump(seconds)  # Peers would drop the queries as replays.
         self._votes.disable_signing()
         if self._consensus.instance:
             self._consensus.instance.voter.may_sign = False
