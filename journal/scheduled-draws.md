@@ -62,3 +62,12 @@ Depleted groups alone cause at most two announced draws between scheduled ones, 
 
 Groups cut by declared speed, with a threshold above the hostile count, would gain 3% at 64 nodes. One further hostile key captures such
 a group for certain, so they were not built.
+
+## Independent check
+
+Exact tails for 10 to 4,000 candidates, 15% of them hostile, stay within each draw's limit while no candidate has left. But the threshold
+assumed that departures remove hostile candidates from the population in proportion. If honest newcomers replace honest candidates, they do not: the tail
+exceeded the limit by up to 1.7 times with a fifth replaced, and 67 times with half. The threshold now allows for the whole registry's hostile share among the remaining candidates.
+
+The bound no longer shrinks with a run. 64 nodes could not be captured before (11 of 22, with 10 hostile), and now are with 1.7e-6 per
+seed if the run has up to 1,024 epochs (9 of 16, with 9 hostile).

@@ -4,7 +4,12 @@ from fractions import Fraction
 import pytest
 
 from loom_mesh.chain.config import MeshConfig
-from loom_mesh.chain.thresholds import compute_quorum, compute_tail_probability, compute_threshold
+from loom_mesh.chain.thresholds import (
+    compute_frozen_threshold,
+    compute_quorum,
+    compute_tail_probability,
+    compute_threshold,
+)
 
 
 def test_quorums_intersect_in_an_honest_node_and_exist_without_f_nodes():
@@ -33,3 +38,11 @@ def test_tail_probability_equals_the_hypergeometric_sum():
 )
 def test_threshold_is_the_smallest_that_meets_the_forgery_bound(node_count, group_size, expected):
     assert compute_threshold(node_count, group_size, MeshConfig(), Fraction(1, 10**9)) == expected
+
+
+@pytest.mark.parametrize("replaced_count", [0, 100, 300, 500])
+def test_threshold_holds_if_honest_newcomers_have_replaced_honest_candidates(replaced_count):
+    registry, limit = set(range(replaced_count, replaced_count + 1000)), Fraction(1, 10**12)
+    threshold = compute_frozen_threshold(range(1000), registry, 50, MeshConfig(), limit)
+    tails = [compute_tail_probability(1000 - replaced_count, 150, 50, count) for count in (threshold, threshold - 1)]
+    assert tails[0] <= limit < tails[1]

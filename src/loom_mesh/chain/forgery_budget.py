@@ -55,7 +55,7 @@ def compute_early_limit(mesh: MeshConfig, start_epoch: int, max_group_count: int
 
 
 def compute_group_limit(mesh: MeshConfig, draw_limit: Fraction, group_count: int) -> Fraction:
-    """A `max_forgery_probability` that is too large to bound a run limits each group instead."""
+    """A `max_forgery_probability` that is too large to bound a run is the least limit of each group."""
     unbounded_limit = Fraction(str(mesh.max_forgery_probability)) * (compute_run_bound(mesh) == 1)
     return max(draw_limit / group_count, unbounded_limit)
 

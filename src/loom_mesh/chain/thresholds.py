@@ -67,9 +67,11 @@ def compute_frozen_threshold(
     """As `compute_threshold`, for a draw among the `candidates` that remain in `registry`.
 
     Hostile candidates may choose which of them leave once they know the seed, so all of them count as remaining.
+    The hostile share of `registry` can consist of candidates alone, if its newcomers are honest.
     """
-    remaining_count = sum(node_id in registry for node_id in candidates)
-    honest_count = remaining_count - count_hostile_nodes(remaining_count, config)
     hostile_count = count_hostile_nodes(len(candidates), config)
+    registered_hostile_count = count_hostile_nodes(len(registry), config)
+    remaining_count = sum(node_id in registry for node_id in candidates)
+    honest_count = max(0, remaining_count - min(hostile_count, registered_hostile_count))
     threshold = _find_threshold(honest_count + hostile_count, hostile_count, group_size, limit)
-    return min(threshold, count_hostile_nodes(len(registry), config) + 1)
+    return min(threshold, registered_hostile_count + 1)
