@@ -8,7 +8,7 @@ import pytest
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.cli.files import write_json
-from loom_mesh.cli.forecast import estimate_run
+from loom_mesh.cli.forecast import estimate_join_seconds, estimate_run
 from loom_mesh.cli.resources import estimate_memory_needs
 from loom_mesh.learning.epoch_settings import EpochSettings, split_payload
 from loom_mesh.learning.model_config import MODEL_PRESETS
@@ -79,8 +79,12 @@ def test_join_time_is_bounded_by_the_downlink(run_loom):
     config = RunConfig(model=MODEL_PRESETS["1.3b"], training=TrainingConfig(sequence_count=5))
     plan = create_plan(config, 512)
     weight_bytes = 2 * config.model.parameter_count
-    assert weight_bytes / plan.uplink_bytes_per_second < estimate_run(config, plan).join_seconds < math.inf
-    seconds = [estimate_run(config, plan, 5000, rate).join_seconds for rate in (1e3, 1e7, 1e9, 1e10)]
+    assert (
+        weight_bytes / plan.uplink_bytes_per_second
+        < estimate_join_seconds(config, plan, estimate_run(config, plan))
+        < math.inf
+    )
+    seconds = [estimate_join_seconds(config, plan, estimate_run(config, plan), rate) for rate in (1e3, 1e7, 1e9, 1e10)]
     assert math.inf == seconds[0] > seconds[1] > weight_bytes / 1e7 and seconds[1] > seconds[2] == seconds[3]
     assert re.search("time to join .* downlink of 400.0 kbit/s", run_loom("plan run.toml --node-count 4").stdout)
     assert re.search(

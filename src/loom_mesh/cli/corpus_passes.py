@@ -23,7 +23,7 @@ def print_with_corpus_passes(fields: list[tuple[str, object]], config: RunConfig
     rows: list[tuple[str, object]] = []
     warnings = []
     for (name, share), token_count in zip(shares.items(), token_counts, strict=False):
-        pass_count = share * forecast.tokens_per_epoch * epoch_count / max(1, token_count)
+        pass_count = share * forecast.assigned_token_count * epoch_count / max(1, token_count)
         text = f"{pass_count:,.2f} in {epoch_count:,} epochs; {name} has {token_count:,} training tokens"
         rows.append(("" if rows else _LABEL, text))
         if pass_count > MAX_USEFUL_PASS_COUNT:

@@ -1,6 +1,7 @@
 """Print the groups, thresholds, byte budget, forgery bound, epoch time and resource needs of a configuration."""
 
 import argparse
+import functools
 import math
 from pathlib import Path
 
@@ -22,13 +23,16 @@ from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.corpus_passes import print_with_corpus_passes
 from loom_mesh.cli.files import parse_toml, read_json
-from loom_mesh.cli.forecast import DEFAULT_TOKENS_PER_SECOND, Forecast, estimate_run
+from loom_mesh.cli.forecast import DEFAULT_TOKENS_PER_SECOND, Forecast, estimate_join_seconds, estimate_run
 from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate
 from loom_mesh.cli.options import parse_count, parse_path, parse_rate
 from loom_mesh.cli.run_file import read_run_config, replace_node_count
+from loom_mesh.cli.speedup_model import SPEED_SIGMA, count_target_tokens, estimate_pace_share
+from loom_mesh.cli.tuning import size_following_task, tune_run
 from loom_mesh.testbed.scenario import Scenario
 
 COMPARED_HOSTILE_FRACTIONS = (0, 0.02, 0.05, 0.1, 0.15, 0.2)
+COMPARED_TRAFFIC_SHARES = (1 / 2, 1 / 4, 1 / 8)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -46,65 +50,113 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help=f"training speed of a typical node, as `loom doctor` measures it (default: {DEFAULT_TOKENS_PER_SECOND})",
     )
     parser.add_argument(
-        "--downlink", type=parse_rate, metavar="RATE", help="of a newcomer, such as 100Mbit (default: the run's uplink)"
+        "--node-downlink", type=parse_rate, metavar="RATE", help="of a typical node (default: the run's uplink)"
+    )
+    parser.add_argument(
+        "--downlink", type=parse_rate, metavar="RATE", help="of a newcomer, such as 100Mbit (default: --node-downlink)"
     )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    config, plan = _load_plan(arguments.config, arguments.node_count)
-    scenario_speed = config.cpu.tokens_per_second if isinstance(config, Scenario) else None
-    speed = arguments.tokens_per_second or scenario_speed or DEFAULT_TOKENS_PER_SECOND
-    scenario_downlink = config.network.downlink_bits_per_second if isinstance(config, Scenario) else None
-    forecast = estimate_run(config, plan, speed, (arguments.downlink or scenario_downlink or 0) / 8)
-    fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast)
+    config, node_count, scenario = _load_config(arguments.config, arguments.node_count)
+    plan = create_plan(config, node_count)
+    speed = arguments.tokens_per_second or (scenario and scenario.cpu.tokens_per_second) or DEFAULT_TOKENS_PER_SECOND
+    downlink = arguments.node_downlink or (scenario and (scenario.network.downlink_bits_per_second or math.inf)) or 0
+    forecast = estimate_run(config, plan, speed, downlink / 8)
+    fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast, arguments.downlink)
+    fields += list_uneven_fields(config, plan, forecast) + list_traffic_fields(config, plan, forecast)
     fields += list_trust_fields(config, plan)
     print_with_corpus_passes(fields, config, forecast)
     check_window_fits(plan)
     return 0
 
 
-def _load_plan(path: Path, node_count: int | None) -> tuple[RunConfig, Plan]:
+def _load_config(path: Path, node_count: int | None) -> tuple[RunConfig, int, Scenario | None]:
+    """Return the settings of the genesis, the number of its founders, and the scenario if `path` is one."""
     if path.suffix.lower() == ".json":
         genesis = read_json(path, Genesis)
-        config = replace_node_count(genesis.config, node_count or len(genesis.members), path)
-        return config, create_plan(config, len(genesis.members))
-    elif parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
+        return replace_node_count(genesis.config, node_count or len(genesis.members), path), len(genesis.members), None
+    if parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
+        from loom_mesh.testbed.hosts import create_run_config  # It imports the whole node.
+
         scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
-        return scenario, create_plan(scenario, scenario.node_count)
-    else:
-        config = read_run_config(path, node_count=node_count)
-    return config, create_plan(config, config.mesh.expected_node_count or 0)
+        return create_run_config(replace(scenario, time_compression=1)), scenario.node_count, scenario
+    config = read_run_config(path, node_count=node_count)
+    return config, config.mesh.expected_node_count or 0, None
 
 
 def describe_task(config: RunConfig, forecast: Forecast) -> str:
     token_count, first_count = forecast.task_token_count, config.training.get_task_token_count(config.model)
-    speed = token_count / forecast.task_seconds
+    speed = forecast.tokens_per_second
     text = f"{token_count:,} tokens: {format_duration(forecast.task_seconds)} at {speed:,.0f} tokens/s"
     return text if first_count == token_count else f"{text}; {first_count:,} until the nodes have measured their speed"
 
 
-def list_forecast_fields(config: RunConfig, plan: Plan, forecast: Forecast) -> list[tuple[str, object]]:
+def list_forecast_fields(
+    config: RunConfig, plan: Plan, forecast: Forecast, newcomer_bits_per_second: float | None
+) -> list[tuple[str, object]]:
     epoch_count = resources.get_epoch_count(config)
     limit, daily_count = max(forecast.epoch_limits, key=forecast.epoch_limits.__getitem__), forecast.epochs_per_day
-    typical, worst = (
-        format_bytes(int(daily_count * byte_count))
-        for byte_count in (forecast.typical_bytes_per_epoch, plan.busiest_node_bytes)
-    )
+    typical, worst = map(format_bytes, (forecast.typical_bytes_per_day, daily_count * plan.busiest_node_bytes))
     duration, token_count = (
         format_duration(epoch_count * forecast.epoch_seconds),
         epoch_count * forecast.tokens_per_epoch,
     )
-    join_time = format_duration(forecast.join_seconds)
-    if not math.isfinite(forecast.join_seconds):
+    target_count = count_target_tokens(config.model)
+    speedup = target_count / forecast.tokens_per_second / forecast.target_seconds
+    downlink = (newcomer_bits_per_second or 0) / 8 or forecast.downlink_bytes_per_second
+    join_seconds = estimate_join_seconds(config, plan, forecast, downlink)
+    join_time = format_duration(join_seconds)
+    downlink_text = f"a downlink of {format_rate(downlink)}" if math.isfinite(downlink) else "an unlimited downlink"
+    if not math.isfinite(join_seconds):
         join_time = "never, since the deltas fill the links,"
     return [
         ("Task of each group", describe_task(config, forecast)),
         ("Estimated epoch time", f"{format_duration(forecast.epoch_seconds)}, limited by {limit}"),
-        ("  tokens per day", f"{daily_count * forecast.tokens_per_epoch:,.0f}"),
+        ("  share in training", f"{forecast.task_seconds / forecast.epoch_seconds:.0%}"),
+        *((f"  {cause}", format_duration(seconds)) for cause, seconds in forecast.fixed_seconds.items()),
+        ("  tokens per day", f"{forecast.tokens_per_day:,.0f}"),
         ("  time to finish", f"{duration} for {epoch_count:,} epochs and {token_count:,} tokens"),
         ("  traffic per day", f"{typical} for a typical node, {worst} for the busiest"),
-        ("  time to join", f"{join_time} with a downlink of {format_rate(forecast.downlink_bytes_per_second)}"),
+        ("  time to join", f"{join_time} with {downlink_text}"),
+        ("Target loss", f"that of one tuned node after {target_count:,.0f} tokens"),
+        (
+            "  extrapolated time",
+            f"{format_duration(forecast.target_seconds)}, {speedup:.1f} times as fast as that node",
+        ),
     ]
+
+
+def describe_progress(forecast: Forecast) -> str:
+    return f"{format_duration(forecast.target_seconds)} to the target, {forecast.tokens_per_day:,.0f} tokens per day"
+
+
+def list_uneven_fields(config: RunConfig, plan: Plan, forecast: Forecast) -> list[tuple[str, object]]:
+    share = estimate_pace_share(plan)
+    uneven = estimate_run(config, plan, share * forecast.tokens_per_second, forecast.downlink_bytes_per_second)
+    return [
+        ("Uneven speeds", f"log-normal with sigma {SPEED_SIGMA} and the same mean"),
+        (f"  groups train at {share:.0%}", describe_progress(uneven)),
+    ]
+
+
+def list_traffic_fields(config: RunConfig, plan: Plan, forecast: Forecast) -> list[tuple[str, object]]:
+    """Show the runs that lower values of `mesh.daily_traffic_bytes` would give, with a derived task and payload."""
+    fields: list[tuple[str, object]] = [("Lower traffic limits", "mesh.daily_traffic_bytes gives")]
+    names = "payload_bytes", "max_payload_bytes", "task_seconds", "min_task_seconds", "max_task_seconds"
+    speed = forecast.tokens_per_second
+    size_task = functools.partial(size_following_task, tokens_per_second=speed)
+    for share in COMPARED_TRAFFIC_SHARES:
+        daily_bytes = max(1, int(share * forecast.epochs_per_day * plan.busiest_node_bytes))
+        mesh = replace(config.mesh, daily_traffic_bytes=daily_bytes, **dict.fromkeys(names))
+        try:
+            _, limited_plan, limited = tune_run(replace(config, mesh=mesh), plan.node_count, speed, size_task)
+            payload, seconds = format_bytes(limited_plan.exchange.payload_bytes), format_duration(limited.epoch_seconds)
+            text = f"{describe_progress(limited)}, a payload of {payload} every {seconds}"
+        except PlanError as error:
+            text = f"no plan: {error}"
+        fields.append((f"  {format_bytes(daily_bytes)}", text))
+    return fields
 
 
 def list_trust_fields(config: RunConfig, plan: Plan) -> list[tuple[str, object]]:

@@ -1,23 +1,23 @@
-"""Reads an operator's TOML file, and sizes the task so that training fills the time that the links need."""
+"""Reads an operator's TOML file, and derives the task and the payload that it leaves open."""
 
 from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import create_plan
-from loom_mesh.chain.task_sizes import follow_epoch_duration
+from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.cli.files import convert_document, parse_toml
+from loom_mesh.cli.speedup_model import MAX_CPU_PARAMETER_COUNT
+from loom_mesh.cli.tuning import size_following_task, tune_run
 from loom_mesh.learning.model_config import ModelConfig
 
 # Training speeds in parameters times tokens per second. They are those of a busy core with VNNI and of a slow GPU,
 # because a node that is slower than its group earns no credit.
 CPU_CORE_SPEED = 2e10
 GPU_SPEED = 4e12
-MAX_CPU_PARAMETER_COUNT = 50_000_000
 MIN_EFFECTIVE_PARAMETER_COUNT = 1_000_000  # Fixed costs dominate a step of a smaller model.
 
 
@@ -50,20 +50,21 @@ def read_run_config(
     planned_count = config.mesh.expected_node_count or member_count
     if planned_count is None:
         raise ValueError(f"{path} sets no mesh.expected_node_count; set it or pass --node-count")
-    settings = document.get("training", {})
-    stated_names, derived = sorted(settings.keys() & {"local_step_count", "sequence_count"}), {}
-    tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
-    if not stated_names:
-        following = follow_epoch_duration(config, create_plan(config, planned_count))
-        token_count = tokens_per_second * (following.mesh.task_seconds or 0)
-        if not node_tokens_per_second or config.mesh.max_task_seconds:  # Measurements correct the estimates.
-            config = following
-        derived["sequence_count"] = max(1, int(token_count / config.model.sequence_length))
-    elif node_tokens_per_second:
+    stated_names = sorted(document.get("training", {}).keys() & {"local_step_count", "sequence_count"})
+    if stated_names and node_tokens_per_second:
         raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.{stated_names[0]}; remove one")
-    elif config.mesh.max_task_seconds:
-        config = follow_epoch_duration(config, create_plan(config, planned_count))
-    return convert_document(asdict(config) | {"training": derived | settings}, RunConfig, path)
+    tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
+    # Measurements correct the estimates, unless the file fixes the size or the speed.
+    is_following = bool(config.mesh.max_task_seconds) or not (stated_names or node_tokens_per_second)
+
+    def size_task(candidate: RunConfig, plan: Plan) -> RunConfig:
+        sized = size_following_task(candidate, plan, tokens_per_second)
+        mesh = sized.mesh if is_following else replace(candidate.mesh, min_task_seconds=config.mesh.min_task_seconds)
+        return replace(sized, mesh=mesh, training=config.training if stated_names else sized.training)
+
+    return convert_document(
+        asdict(tune_run(config, planned_count, tokens_per_second, size_task).config), RunConfig, path
+    )
 
 
 def replace_node_count(config: RunConfig, node_count: int, path: Path) -> RunConfig:
