@@ -38,3 +38,8 @@ sigma of 0.5, so the mean task time is too low a roofline.
 - After 950 epochs of 64 nodes, the final check of P1 had not ended in ten minutes, and we stopped it.
 
 We did not launch 4,000 processes, because the simulator predicts violations of the cap in many epochs.
+
+## Protocol 3
+
+A real node needs about 0.15 s of CPU per epoch, so 512 of them do not fit 32 cores at a useful time compression. The questions for more
+machines: which promises break in a whole run of 512 processes, do its final checks end, and how many epochs does the loss 1.0147 need?
