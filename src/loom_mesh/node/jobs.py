@@ -33,7 +33,7 @@ class ThreadJobRunner:
             self._queues[queue] = SimpleQueue()
             self._threads.append(threading.Thread(target=self._run_queue, args=[queue], name=queue.value, daemon=True))
             self._threads[-1].start()
-        self._queues[queue].put(partial(self._run_job, job, on_done))
+        self._queues[queue].put(partial(self._run_job, queue, job, on_done))
 
     def close(self, timeout_seconds: float) -> None:
         """Drop the queued jobs and all undelivered results, and wait up to `timeout_seconds` for the running jobs."""
@@ -49,20 +49,19 @@ class ThreadJobRunner:
             with contextlib.suppress(OSError):
                 os.nice(_AUDIT_NICENESS)
         while not self._closed.is_set():
-            run_job = self._queues[queue].get()
-            start_times = time.monotonic(), time.process_time()
-            run_job()
-            del run_job  # An idle thread must not keep the job's checkpoint alive.
-            if queue in _THROTTLED_QUEUES:
-                # A stopped process uses no processor time, so a suspension is not paid for as work.
-                work_seconds = min(time.monotonic() - start_times[0], time.process_time() - start_times[1])
-                self._closed.wait(work_seconds * (1 / self._cpu_share - 1))
+            self._queues[queue].get()()  # No variable keeps the job's checkpoint alive in an idle thread.
 
-    def _run_job(self, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+    def _run_job(self, queue: JobQueue, job: Callable[[], Result], on_done: Callable[[Result], None]) -> None:
+        """The pause of a throttled job precedes its result, so that the measured duration of a task includes it."""
+        start_times = time.monotonic(), time.process_time()
         try:
             callback = partial(on_done, call_in_checked_mode(job))
         except BaseException as error:
             callback = partial(_raise_error, error)
+        if queue in _THROTTLED_QUEUES:
+            # A stopped process uses no processor time, so a suspension is not paid for as work.
+            work_seconds = min(time.monotonic() - start_times[0], time.process_time() - start_times[1])
+            self._closed.wait(work_seconds * (1 / self._cpu_share - 1))
         with contextlib.suppress(RuntimeError):  # The event loop is closed.
             self._loop.call_soon_threadsafe(self._deliver_result, callback)
 
