@@ -42,6 +42,16 @@ def test_stall_reason_tells_an_isolated_node_from_a_missing_quorum():
     assert all("5 nodes must be" in reason for reason in reasons[1:]), reasons
 
 
+def test_long_task_is_not_reported_as_a_missing_quorum():
+    simulation = create_simulation()
+    simulation.run_to_epoch(8)
+    for host in simulation.hosts:
+        host.job_duration_factor *= 100
+    core = simulation.hosts[0].process.core
+    assert simulation.run_until(lambda: core.get_status().stall_reason)
+    assert "the tasks take longer" in core.get_status().stall_reason
+
+
 def test_successor_without_a_quorum_of_founders_asks_for_action(monkeypatch):
     simulation, learner, _ = create_successor(monkeypatch)
     for host in simulation.hosts[:2]:

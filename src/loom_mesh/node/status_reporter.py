@@ -241,6 +241,8 @@ class StatusReporter:
             if self._votes.has_log():
                 return "this node votes once other members have confirmed that its vote log was not rolled back"
             return "the vote log was lost, so this node abstains until the others finalize its new registration"
+        if phase == "training" and not consensus.has_timed_out:
+            return f"the tasks take longer than usual, and epoch {state.epoch + 1} still waits for updates or votes"
         return (
             f"too few volunteers answer: {compute_quorum(len(state.registry))} nodes must be online, of the "
             f"{len(state.registry)} registered, to agree on epoch {state.epoch + 1}"
