@@ -1,6 +1,7 @@
 """P5 through slow epochs, failed views and pauses."""
 
 import ast
+import itertools
 from pathlib import Path
 
 import pytest
@@ -101,7 +102,7 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("behavior", "drops_locks"),
-    [("equivocate", True), ("equivocate", False), ("withhold_data", True), ("withhold_beacon", False)],
+    [*itertools.product(("equivocate", "withhold_data"), (True, False)), ("withhold_beacon", False)],
 )
 def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monkeypatch, behavior, drops_locks):
     adversary, run = (
@@ -127,7 +128,7 @@ def test_epoch_in_which_every_leader_is_hostile_fits_the_cap_on_home_links(monke
         drop_locks(monkeypatch, VIEWS_PER_ROUND)
     assert simulation.run_to_epoch(10)
     view = simulation.monitor.chain[8].entry.certificate.topic.index
-    may_lock = behavior == "equivocate" and not drops_locks  # One of an equivocator's blocks can get a quorum.
+    may_lock = behavior != "withhold_beacon" and not drops_locks  # A block that is proposed can get a quorum.
     assert view == VIEWS_PER_ROUND or (may_lock and view < VIEWS_PER_ROUND)
     assert simulation.monitor.records.violations == []
 

@@ -68,8 +68,6 @@ def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
 
     def count_joins(membership, sender_key, message):
         is_join = isinstance(message, OperationPush) and isinstance(message.operation, Join)
-        # Every node gets the joins of a body from its sources.
-        is_join &= not membership._gossip._is_above(membership._local.state.find_node_id(sender_key))
         join_counts[membership, simulation.monitor.latest_state.epoch] += is_join
         handle_message(membership, sender_key, message)
 

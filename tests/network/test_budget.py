@@ -37,7 +37,8 @@ def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counter
                 counters.received_bytes += byte_count
             case 4:
                 budget.refill_upkeep()
-        assert not is_spent or budget.count_window_bytes() + sum(reservations.values()) < CAP_BYTES
+        max_bytes = LIMIT_BYTES if account >= TrafficAccount.RESYNC else CAP_BYTES - 1
+        assert not is_spent or budget.count_window_bytes() + sum(reservations.values()) <= max_bytes
     assert 0.97 * LIMIT_BYTES < budget.count_window_bytes() + sum(reservations.values()) < CAP_BYTES
 
 

@@ -90,6 +90,7 @@ def delay_remaining_host(simulation, leavers, remaining_host):
     simulation.set_paused(remaining_host, True)
     assert simulation.run_until(lambda: all(host.process.core.membership.has_left for host in leavers if host.process))
     assert remaining_host.process.core.ledger.state.epoch < simulation.monitor.latest_state.epoch
+    simulation.advance_time(5)  # Otherwise it may fetch those epochs before any leaver has exited.
     simulation.set_paused(remaining_host, False)
 
 

@@ -52,6 +52,7 @@ def test_family_stays_under_the_traffic_cap(request, config, epoch, reason):
     violations = simulation.monitor.records.violations
     while not violations and (latest_epoch := simulation.monitor.latest_state.epoch) < epoch:
         assert simulation.run_to_epoch(latest_epoch + 1)
+    assert config.training_seconds > 60 or simulation.scheduler.now <= config.stall_seconds
     assert {violation.invariant for violation in violations} <= {"traffic"}
     if reason:
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
