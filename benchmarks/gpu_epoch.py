@@ -34,7 +34,7 @@ GROUP_COUNT, SLICE_COUNT, FAN_IN = 64, 14, 8
 STEADY_STEP = 1000  # After the early steps, only every fourth step has a shared batch.
 CHUNK_BYTES = 2**20
 PLANNED_SEQUENCE_COUNT = 40  # It sets the shared batch. A card of 5,000 tokens/s needs 16 s for such a task.
-counters = collections.Counter()
+counters, is_audit_finished = collections.Counter(), threading.Event()
 
 
 def count_copies():
@@ -87,7 +87,7 @@ class Node:
             checkpoint = Checkpoint(epoch, {**checkpoint.tensors, "step_count": np.array([STEADY_STEP])})
         self.checkpoints[epoch] = checkpoint
 
-    def run_audit(self, is_finished, sequence_count):
+    def run_audit(self, sequence_count):
         """Like `replay_case`: its own checkpoints, from a snapshot, and its own residual."""
         base = self.learner.deserialize_checkpoint(
             self.learner.serialize_checkpoint(self.checkpoints[max(self.checkpoints)])
@@ -95,7 +95,9 @@ class Node:
         residual = None
         with contextlib.suppress(TaskCancelledError):
             while True:
-                task = self.create_task(base.epoch + self.learner.pipeline_depth, sequence_count, is_finished.is_set)
+                task = self.create_task(
+                    base.epoch + self.learner.pipeline_depth, sequence_count, is_audit_finished.is_set
+                )
                 update = self.learner.compute_update(base, task, residual)
                 base, residual = self.apply_delta(base, update.slices), update.residual
                 counters["audited tasks"] += 1
@@ -173,10 +175,10 @@ def main():
         print(f"  Training alone: {speed:.0f} tokens/s. Not training: {share:.1%}, or", end=" ")
         print(f"{share * counters['seconds'] / cycle_count:.2f} s per epoch")
         with node.report_phase("With an audit", cycle_count), ThreadPoolExecutor(1) as auditor:
-            audit = auditor.submit(node.run_audit, is_finished := threading.Event(), 6)
+            audit = auditor.submit(node.run_audit, 6)
             while counters["audited tasks"] < cycle_count and not audit.done():
                 node.run_epochs(1, 6)
-            is_finished.set()
+            is_audit_finished.set()
             audit.result()
             node.finalizations[-1].result()
 
