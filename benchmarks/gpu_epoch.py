@@ -145,7 +145,7 @@ def main():
     parser.add_argument("--gpu-bytes", type=float, default=10e9)
     parser.add_argument("--host-bytes", type=float, default=13e9)
     parser.add_argument("--core-count", type=int, default=6)
-    parser.add_argument("--payload-bytes", type=int, default=5_000_000)
+    parser.add_argument("--payload-bytes", type=int, default=20_000_000)
     parser.add_argument("--task-seconds", type=float, default=15)
     arguments = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.core_count])

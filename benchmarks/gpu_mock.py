@@ -21,8 +21,8 @@ from loom_mesh.exact.cuda import backend, matmul
 from loom_mesh.learning import factors, local_training
 
 CARD_BYTES, TOKENS_PER_SECOND = 100e9, 5000
-ALLOCATING_METHODS = ["new_empty", "new_zeros", "contiguous", "reshape", "__getitem__", "float", "long", "int"]
-COMPUTING_METHODS = ["__mul__", "__add__", "__iadd__"]
+ALLOCATING_METHODS = ["new_empty", "new_zeros", "contiguous", "reshape", "__getitem__", "float", "int"]
+COMPUTING_METHODS = ["__mul__", "__add__", "__iadd__", "cumsum"]
 NOISE = np.random.default_rng(0).normal(0, 20, 2**20 + 7)
 TYPED_NOISE = {"int8": NOISE.astype("int8"), "int16": NOISE.astype("int16") * 4, "float32": NOISE.astype("float32")}
 
@@ -146,7 +146,7 @@ def copy_values(target, source, non_blocking=False):
         event.synchronize()
     if target.is_cpu:
         result = target.numpy().reshape(-1)
-        noise = np.arange(len(result)) if result.dtype == np.int32 else TYPED_NOISE[result.dtype.name]
+        noise = TYPED_NOISE[result.dtype.name]
         for start in range(0, len(result), len(noise)):
             result[start : start + len(noise)] = noise[: len(result) - start]
     return target

@@ -16,7 +16,7 @@ from loom_mesh.learning.interface import Task, TaskCancelledError, WeightedSlice
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.memory import estimate_store
 from loom_mesh.learning.model_config import MODEL_PRESETS
-from loom_mesh.learning.packed_basis import store_basis
+from loom_mesh.learning.packed_tensors import store_basis, store_indices
 from loom_mesh.learning.tensor_store import ExtentAllocator, TensorStore, load_tensor
 from loom_mesh.learning.training_config import TrainingConfig
 
@@ -170,6 +170,20 @@ def test_packed_basis_is_lossless_for_any_codes(exception_count, expected_bytes)
     np.testing.assert_array_equal(np.asarray(stored), codes, strict=True)
     np.testing.assert_array_equal(load_tensor(store.backend, stored), codes, strict=True)
     assert store.host_extents.peak_bytes == expected_bytes
+
+
+@pytest.mark.parametrize("indices", [[], [0], [32767, 65534, 65535], [5, 2**15 + 5, 2**33]])
+def test_packed_indices_are_lossless(indices):
+    store, indices = TensorStore(select_backend("cpu"), 0, 10**5), np.array(indices, np.int64)
+    stored = store_indices(store, indices)
+    np.testing.assert_array_equal(np.asarray(stored), indices, strict=True)
+    np.testing.assert_array_equal(load_tensor(store.backend, stored), indices, strict=True)
+
+
+def test_delta_in_several_batches_keeps_the_bits(monkeypatch):
+    expected = run_node(create_learner(), 2)
+    monkeypatch.setattr("loom_mesh.learning.learner._MAX_SELECTED_COUNT", 50)
+    assert run_node(create_learner(), 2) == expected
 
 
 def test_view_keeps_its_extent():

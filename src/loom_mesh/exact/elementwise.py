@@ -235,13 +235,13 @@ def get_dtype(values: Tensor) -> np.dtype[Any]:
 
 
 def gather_elements(values: Tensor, indices: Tensor) -> NDArray[Any]:
-    """Return the entries of the flattened `values` at `indices`, which are in the same memory."""
-    return download_tensor(values.take(indices if isinstance(indices, np.ndarray) else indices.long()))
+    """Return the entries of the flattened `values` at int64 `indices`, which are in the same memory."""
+    return download_tensor(values.take(indices))
 
 
 def scatter_elements(target: Tensor, indices: Tensor, values: Tensor) -> None:
     """Set the entries of the flattened `target` at distinct `indices`. `values` may be a number."""
-    target.reshape(-1)[indices if isinstance(indices, np.ndarray) else indices.long()] = values
+    target.reshape(-1)[indices] = values
 
 
 def map_elements(

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from loom_mesh.exact.elementwise import download_tensor
 from loom_mesh.exact.interface import Tensor
 from loom_mesh.exact.streams import reserve_workspace, use_side_stream
+from loom_mesh.learning.packed_tensors import store_indices
 from loom_mesh.learning.shared_step import WeightStep
 from loom_mesh.learning.tensor_store import StoredTensor, TensorStore, load_tensor
 
@@ -37,7 +38,9 @@ class DeferredCodes(StoredTensor):
         if len(self._list_versions()) > 2 * self._max_step_count:  # A replay may apply many deltas without a use.
             with reserve_workspace(self.store.backend, self.shape):
                 self.load_values()
-        step = step.store_operands(self.store.store_tensor)
+        step = step._replace(
+            indices=store_indices(self.store, step.indices), values=self.store.store_tensor(step.values)
+        )
         return DeferredCodes(self.store, self.shape, self._max_step_count, (self._version, step))
 
     def load_values(self) -> Tensor:

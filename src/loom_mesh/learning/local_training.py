@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from loom_mesh.exact.elementwise import (
     allocate_tensor,
+    download_tensor,
     gather_elements,
     get_scratch_matrix,
     map_elements,
@@ -31,8 +32,9 @@ from loom_mesh.learning.checkpoint import LEVEL_COUNT
 from loom_mesh.learning.factors import rotate_matrix
 from loom_mesh.learning.hyperparameters import Hyperparameters, PrivateFormat, compute_power
 from loom_mesh.learning.interface import Arrays, Task
+from loom_mesh.learning.packed_tensors import store_indices
 from loom_mesh.learning.schedule import MatrixSchedule, Selection, compute_damping
-from loom_mesh.learning.tensor_store import StoreTensor, load_tensor
+from loom_mesh.learning.tensor_store import TensorStore, load_tensor
 from loom_mesh.learning.variance_codes import get_power_table
 from loom_mesh.learning.weights import MAX_CODE
 
@@ -46,11 +48,14 @@ class TaskContext(NamedTuple):
     backend: Backend
     base_tensors: Arrays
     task: Task
-    store_tensor: StoreTensor
+    store: TensorStore | None
     hyperparameters: Hyperparameters
     private_format: PrivateFormat
     step_count: int
     pipeline_depth: int
+
+    def store_tensor(self, values: Tensor) -> Any:
+        return self.store.store_tensor(values) if self.store else download_tensor(values)
 
 
 class MatrixResult(NamedTuple):
@@ -212,13 +217,13 @@ class MatrixTrainer:
             for indices, values in self._sent
             if self._first_offset_decay
         ]
-        selected = selection.indices.astype(self._schedule.matrix.index_dtype)
         frequent = np.flatnonzero(selection.levels < (context.pipeline_depth - 1).bit_length())
+        frequent_indices = selection.indices[frequent]
         for stored_indices, values in in_flight:
-            if len(indices := np.asarray(stored_indices)):
-                positions = indices.searchsorted(selected[frequent]) % len(indices)
-                offsets[frequent] -= values[positions] * (indices[positions] == selected[frequent])
-        in_flight.insert(0, (context.store_tensor(selected), offsets * hyperparameters.removed_share))
+            if len(frequent) and len(indices := np.asarray(stored_indices)):
+                positions = indices.searchsorted(frequent_indices) % len(indices)
+                offsets[frequent] -= values[positions] * (indices[positions] == frequent_indices)
+        in_flight.insert(0, (store_indices(context.store, selection.indices), offsets * hyperparameters.removed_share))
         if len(in_flight) == context.pipeline_depth:
             stored_indices, values = in_flight.pop()
             indices, (dtype, max_code, _) = load_tensor(context.backend, stored_indices), context.private_format

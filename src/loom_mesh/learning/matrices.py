@@ -28,11 +28,6 @@ class Matrix(NamedTuple):
         return self.rows.length, self.columns.length
 
     @property
-    def index_dtype(self) -> str:
-        """The type in which indices into the flattened matrix are stored."""
-        return "int32" if self.rows.length * self.columns.length <= 2**31 else "int64"
-
-    @property
     def row_range(self) -> slice:
         return slice(self.first_row, self.first_row + self.rows.length)
 

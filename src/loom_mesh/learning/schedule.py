@@ -81,13 +81,17 @@ def _write_selection(
 ) -> int:
     """Fill the fields of a `Selection`, and return its length. Only columns at a row's shortest period are visited."""
     count, column_count, max_priority = 0, len(column_priorities), column_priorities.max()
+    columns, max_count = selection[2], selection.shape[1] - 1
     for row in range(len(row_priorities)):
-        stride = 1 << levels[row_priorities[row] + max_priority]
-        for column in range(first_columns[row] & (stride - 1), column_count, stride):
-            level = levels[row_priorities[row] + column_priorities[column]]
-            selection[0, count], selection[1, count] = row * column_count + column, row
-            selection[2, count], selection[3, count] = column, level
-            count += ((column - first_columns[row]) & ((1 << level) - 1) == 0) & (count + 1 < selection.shape[1])
+        row_levels, first_column, start = levels[row_priorities[row] :], first_columns[row], count
+        stride = 1 << row_levels[max_priority]
+        for column in range(first_column & (stride - 1), column_count, stride):  # Unsigned indices need no sign test.
+            columns[np.uint64(count)] = column
+            mask = (1 << row_levels[np.uint64(column_priorities[np.uint64(column)])]) - 1
+            count += ((column - first_column) & mask == 0) & (count < max_count)
+        for index in range(start, count):
+            selection[0, index], selection[1, index] = row * column_count + columns[index], row
+            selection[3, index] = row_levels[column_priorities[columns[index]]]
     return count
 
 

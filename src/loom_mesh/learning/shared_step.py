@@ -22,7 +22,7 @@ from loom_mesh.learning.hyperparameters import Hyperparameters, compute_power
 from loom_mesh.learning.interface import Arrays, Checkpoint
 from loom_mesh.learning.matrices import Matrix
 from loom_mesh.learning.schedule import FACTORS, MatrixSchedule, Selection, compute_damping, multiply_factors
-from loom_mesh.learning.tensor_store import StoreTensor, load_tensor
+from loom_mesh.learning.tensor_store import load_tensor
 from loom_mesh.learning.variance_codes import VarianceCodes, encode_variances
 from loom_mesh.learning.weights import MAX_CODE
 
@@ -111,10 +111,6 @@ class WeightStep(NamedTuple):
     decay: float
     spacings: FloatArray
     noise: FloatArray  # For each row, then each column.
-
-    def store_operands(self, store_tensor: StoreTensor) -> "WeightStep":
-        indices = store_tensor(self.indices.astype(self.matrix.index_dtype))
-        return self._replace(indices=indices, values=store_tensor(self.values))
 
     def apply_to_codes(self, backend: Backend, codes: Tensor) -> Tensor:
         coefficients = get_scratch_matrix(backend, "coefficients", self.matrix.shape)

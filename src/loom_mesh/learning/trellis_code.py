@@ -13,6 +13,19 @@ from numba import types
 from numpy.typing import NDArray
 
 from loom_mesh.exact.cpu.compiler import BOOLEAN, FLOAT, compile_inline, compile_kernel, compile_subroutine
+from loom_mesh.exact.cpu.memory import allocate_tile, keep_alive
+from loom_mesh.exact.cpu.simd import (
+    LANE_COUNT,
+    Pointer,
+    Vector,
+    convert_lanes,
+    fill_vector,
+    get_pointer,
+    load_vector,
+    store_vector,
+    view_as_integers,
+)
+from loom_mesh.exact.formulas import ROUNDING_OFFSET, select_maximum, select_minimum
 from loom_mesh.exact.interface import FloatArray
 
 MAX_MAGNITUDE = 124  # Larger values are clipped.
@@ -20,11 +33,14 @@ _MAX_RANK = 63
 _STATE_COUNT = 32
 _SEGMENT_LENGTH = 512  # Each segment starts in state 0, so that SIMD lanes can search many of them at once.
 _MAX_LANE_COUNT = 64
-# Both are indexed by a state and the parity of a rank.
+_FEEDBACK_MASK, _PARITY_MASK = 0o45, 0o10
+# Indexed by a state and the parity of a rank.
 _NEXT_STATES = np.array(
-    [[(state ^ 0o45 * (state & 1) ^ 0o10 * parity) >> 1 for parity in (0, 1)] for state in range(_STATE_COUNT)]
+    [
+        [(state ^ _FEEDBACK_MASK * (state & 1) ^ _PARITY_MASK * parity) >> 1 for parity in (0, 1)]
+        for state in range(_STATE_COUNT)
+    ]
 )
-_PREVIOUS_STATES = _NEXT_STATES.argsort(0)
 # These stand for the code's length in the cost of a path, in units of squared error.
 _MAGNITUDE_COST, _ODD_ZERO_COST = 0.2, 0.5
 
@@ -40,36 +56,68 @@ _INTEGERS = types.Array(types.int8, 1, "C")
 
 
 @compile_inline
-def _round_magnitude(magnitude: np.float32, state: int, parity: int) -> np.float32:
-    """Return the nearest non-negative integer that `state` permits and whose rank has `parity`."""
-    rank = np.int32(magnitude) + (state & 1) >> 1
-    return np.float32(np.int32(max(0, 2 * int(rank + (rank + parity & 1)) - (state & 1))))
+def _get_previous_states(states: Vector, parities: Vector) -> Vector:
+    """Invert `_NEXT_STATES`, for integers or vectors."""
+    return states << 1 ^ (states >> 4) * _FEEDBACK_MASK ^ parities * _PARITY_MASK
+
+
+@compile_inline
+def _round_magnitudes(magnitudes: Vector, states: Vector, parities: Vector) -> Vector:
+    """Return the nearest non-negative integers that `states` permit and whose ranks have `parities`."""
+    shifted = magnitudes + ROUNDING_OFFSET
+    rounded_up = view_as_integers(magnitudes - (shifted - ROUNDING_OFFSET)) >> 31  # -1 or 0.
+    ranks = (view_as_integers(shifted) & 0xFF) + rounded_up + (states & 1) >> 1
+    integers = (ranks + (ranks + parities & 1)) * 2 - (states & 1)
+    return select_maximum(convert_lanes(integers, np.float32), 0.0)
 
 
 @compile_subroutine
-def _search_paths(magnitudes: FloatArray, parities: NDArray[np.uint8], lane_count: int) -> FloatArray:
-    """Fill `parities` [position, state, lane] with the last branch of each best path, and return the final costs."""
-    costs = np.full((_STATE_COUNT, lane_count), 1e6, np.float32)
-    next_costs, branch_costs = np.empty_like(costs), np.empty((4, lane_count), np.float32)
-    costs[0] = 0
-    for position in range(len(magnitudes)):
+def _search_paths(magnitudes: Pointer, parities: Pointer, shape: tuple[int, int], final_costs: Pointer) -> None:
+    """Set bit `state` of `parities` to the last branch of the best path, for one vector of lanes.
+
+    `magnitudes` and `parities` are in arrays of `shape` [position, lane]. `final_costs` is [2, state, vector lane].
+    """
+    costs, next_costs, branch_costs = 0, _STATE_COUNT * LANE_COUNT, allocate_tile(np.float32)
+    for state in range(_STATE_COUNT):
+        store_vector(final_costs, state * LANE_COUNT, fill_vector(1e6 if state else 0.0))
+    for position in range(shape[0]):
+        values, bits = load_vector(magnitudes, position * shape[1]), fill_vector(0)
         for branch in range(4):
-            zero_cost = np.float32(_ODD_ZERO_COST * (branch & 1))
-            for lane in range(lane_count):
-                rounded = _round_magnitude(magnitudes[position, lane], branch, branch >> 1)
-                error = magnitudes[position, lane] - rounded
-                branch_costs[branch, lane] = error * error + (
-                    rounded * np.float32(_MAGNITUDE_COST) if rounded else zero_cost
-                )
+            rounded = _round_magnitudes(values, branch, branch >> 1)
+            zero_costs = (1.0 - select_minimum(rounded, 1.0)) * (_ODD_ZERO_COST * (branch & 1))
+            errors = values - rounded
+            store_vector(branch_costs, branch * LANE_COUNT, errors * errors + (rounded * _MAGNITUDE_COST + zero_costs))
         for state in range(_STATE_COUNT):
-            even, odd = _PREVIOUS_STATES[state, 0], _PREVIOUS_STATES[state, 1]
-            for lane in range(lane_count):
-                even_cost = costs[even, lane] + branch_costs[even & 1, lane]
-                odd_cost = costs[odd, lane] + branch_costs[2 + (odd & 1), lane]
-                parities[position, state, lane] = odd_cost < even_cost
-                next_costs[state, lane] = odd_cost if odd_cost < even_cost else even_cost
+            even, odd = _get_previous_states(state, 0), _get_previous_states(state, 1)
+            even_costs = load_vector(final_costs, costs + even * LANE_COUNT)
+            even_costs += load_vector(branch_costs, (even & 1) * LANE_COUNT)
+            odd_costs = load_vector(final_costs, costs + odd * LANE_COUNT)
+            odd_costs += load_vector(branch_costs, (2 + (odd & 1)) * LANE_COUNT)
+            bits |= view_as_integers(odd_costs - even_costs) >> 31 & 1 << state
+            store_vector(final_costs, next_costs + state * LANE_COUNT, select_minimum(odd_costs, even_costs))
+        store_vector(parities, position * shape[1], bits)
         costs, next_costs = next_costs, costs
-    return costs
+
+
+@compile_subroutine
+def _round_lanes(magnitudes: FloatArray, rounded: FloatArray, count: int) -> None:
+    """Fill `rounded` [position, lane] with the best path of each lane. The lanes hold `count` magnitudes."""
+    parities, costs = np.empty(magnitudes.shape, np.int32), np.empty((2, _STATE_COUNT, LANE_COUNT), np.float32)
+    ends, (length, lane_count) = np.empty((2, LANE_COUNT), np.int32), magnitudes.shape
+    for first_lane in range(0, lane_count, LANE_COUNT):
+        pointers = get_pointer(magnitudes[0, first_lane:]), get_pointer(parities[0, first_lane:])
+        _search_paths(pointers[0], pointers[1], magnitudes.shape, get_pointer(costs))
+        for lane in range(LANE_COUNT):
+            ends[0, lane] = costs[length & 1, :, lane].argmin()
+            ends[1, lane] = count - (first_lane + lane) * _SEGMENT_LENGTH
+        states, lengths = load_vector(get_pointer(ends), 0), load_vector(get_pointer(ends), LANE_COUNT)
+        for position in range(length - 1, -1, -1):
+            branches = load_vector(pointers[1], position * lane_count) >> states & 1
+            previous = _get_previous_states(states, branches)
+            values = _round_magnitudes(load_vector(pointers[0], position * lane_count), previous, branches)
+            store_vector(get_pointer(rounded), position * lane_count + first_lane, values)
+            states ^= (states ^ previous) & (position - lengths >> 31)  # The path of a short lane starts at its end.
+    keep_alive((parities, costs, ends, magnitudes, rounded))
 
 
 @compile_kernel(types.Array(types.float32, 1, "C", readonly=True), FLOAT, _INTEGERS)
@@ -78,22 +126,20 @@ def quantize_values(values: FloatArray, scale: float, integers: NDArray[np.int8]
     length, square_sum, product_sum = min(_SEGMENT_LENGTH, len(values)), 0.0, 0.0
     for start in range(0, len(values), _MAX_LANE_COUNT * _SEGMENT_LENGTH):
         count = min(_MAX_LANE_COUNT * _SEGMENT_LENGTH, len(values) - start)
-        lane_count = -(-count // (16 * _SEGMENT_LENGTH)) * 16
+        lane_count = -(-count // (LANE_COUNT * _SEGMENT_LENGTH)) * LANE_COUNT
         magnitudes = np.zeros((length, lane_count), np.float32)
         for index in range(count):
             magnitude = min(abs(values[start + index]) * scale, np.float32(MAX_MAGNITUDE))
             magnitudes[index % _SEGMENT_LENGTH, index // _SEGMENT_LENGTH] = magnitude
-        parities = np.empty((length, _STATE_COUNT, lane_count), np.uint8)
-        costs = _search_paths(magnitudes, parities, lane_count)
-        states = [int(costs[:, lane].argmin()) for lane in range(lane_count)]
+        rounded = np.empty_like(magnitudes)
+        _round_lanes(magnitudes, rounded, count)
         for position in range(length - 1, -1, -1):
-            for lane, index in enumerate(range(start + position, start + count, _SEGMENT_LENGTH)):
-                magnitude, parity = magnitudes[position, lane], parities[position, states[lane], lane]
-                state = states[lane] = _PREVIOUS_STATES[states[lane], parity]
-                rounded = _round_magnitude(magnitude, state, parity)
-                integers[index] = np.copysign(rounded, values[index])
-                square_sum += float(magnitude * magnitude)
-                product_sum += float(magnitude * rounded)
+            for lane in range(lane_count):
+                square_sum += float(magnitudes[position, lane] * magnitudes[position, lane])
+                product_sum += float(magnitudes[position, lane] * rounded[position, lane])
+        for index in range(count):
+            magnitude = rounded[index % _SEGMENT_LENGTH, index // _SEGMENT_LENGTH]
+            integers[start + index] = np.copysign(magnitude, values[start + index])
     return square_sum / product_sum / scale if product_sum else 0.0
 
 

@@ -1,4 +1,4 @@
-"""Stores the codes of a basis in half their size. They are multiples of a spacing, and few multiples exceed 8 bits."""
+"""Lossless encodings that halve the stored size of bases and of sparse indices, and that a GPU expands itself."""
 
 from typing import Any
 
@@ -15,6 +15,8 @@ _MAX_EXCEPTION_SHARE = 1 / 16
 
 
 class _PackedBasis(StoredTensor):
+    """The codes are multiples of a spacing, and few multiples exceed 8 bits."""
+
     def __init__(self, store: TensorStore, codes: NDArray[Any], multiples: NDArray[Any], indices: NDArray[Any]) -> None:
         """`indices` are those of the codes that `multiples` do not reproduce."""
         super().__init__(store, codes.shape, codes.dtype)
@@ -32,6 +34,26 @@ class _PackedBasis(StoredTensor):
         codes: NDArray[Any] = np.multiply(np.asarray(self._multiples), self._spacing, dtype=np.int16)
         codes.put(*self._exceptions)
         return codes
+
+
+class _PackedIndices(StoredTensor):
+    def __init__(self, store: TensorStore, gaps: NDArray[Any]) -> None:
+        super().__init__(store, gaps.shape, np.dtype(np.int64))
+        self._gaps = store.store_tensor(gaps)
+
+    def load_values(self) -> Tensor:
+        return load_tensor(self.store.backend, self._gaps).cumsum(0)
+
+    def read_array(self) -> NDArray[Any]:
+        return np.asarray(self._gaps).cumsum(dtype=np.int64)
+
+
+def store_indices(store: TensorStore | None, indices: NDArray[np.int64]) -> Any:
+    """Return a copy of ascending `indices`. A `store` keeps their differences."""
+    if store is None:
+        return indices.copy()
+    gaps = np.diff(indices, prepend=0)
+    return _PackedIndices(store, gaps.astype(np.int16) if gaps.max(initial=0) < 2**15 else gaps)
 
 
 def store_basis(store: TensorStore, values: Tensor) -> Any:
