@@ -19,7 +19,9 @@ def run_attack(adversary, **mesh_settings):
     mesh_settings |= {"audit_fraction": 1.0, "audit_run_epochs": 1, "group_count": 2, "max_hostile_fraction": 0.19}
     simulation, messages = Simulation(create_small_config(mesh_settings, faults=(Fault(10, "join"),))), []
     assignment = simulation.monitor.latest_state.assignments[-1]
-    for host in (simulation.hosts[node_id] for node_id in (assignment.leader, *assignment.relays[:2])):
+    hostile_nodes = {assignment.leader, *assignment.relays[:2]}
+    assert len(hostile_nodes) < assignment.era.threshold  # No draw lets them capture a group.
+    for host in map(simulation.hosts.__getitem__, sorted(hostile_nodes)):
         simulation.replace_adversary(host, adversary)
         host.process.endpoint.on_datagram_sent = lambda message_type, message, byte_count: messages.append(message)
     simulation.run_to_epoch(assignment.epoch + 6)
