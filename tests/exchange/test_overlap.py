@@ -70,13 +70,13 @@ def test_sketch_that_appears_near_the_deadline_fails_no_view(monkeypatch):
     assert [entry.certificate.topic.index for entry in entries] == [0] * len(delays)
 
 
-def test_sketches_leave_during_the_vote_phases_two_epochs_earlier():
+def test_sketches_leave_during_the_last_vote_phase_two_epochs_earlier():
     simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
     times = defaultdict(dict)
     for time, host_index, name, fields in simulation.monitor.records.events:
         times[name, fields.get("epoch")][host_index] = time
     for epoch, host_index in itertools.product(range(8, 14), range(16)):
-        assert times["delta_ready", epoch - 2][host_index] <= times["released", epoch][host_index]
+        assert times["locked", epoch - 2].get(host_index, 0) <= times["released", epoch][host_index]
         assert times["finalized", epoch - 3][host_index] <= times["released", epoch][host_index]
     pairs = itertools.product(range(8, 14), range(16))
     assert (

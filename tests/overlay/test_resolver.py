@@ -225,15 +225,15 @@ def test_holder_that_has_refused_a_lease_is_not_adopted_again(scheduler, create_
     assert (node.sent_counts[ChunkLease], node.resolver.get_parent(0)) == (0, parent.key)
 
 
-def test_speculative_queries_go_only_to_permitted_sources(scheduler, create_node):
-    node, permitted, other = create_node(), create_node(), create_node(chunk_count=1)
-    node.resolver.may_speculate = lambda source: source == permitted.key
-    key, sources = ChunkKey(0, 0), [other.key, permitted.key]
+def test_speculative_queries_go_only_to_preferred_sources(scheduler, create_node):
+    node, preferred, other = create_node(), create_node(), create_node(chunk_count=1)
+    node.resolver.is_preferred_source = lambda source: source == preferred.key
+    key, sources = ChunkKey(0, 0), [other.key, preferred.key]
     accept = functools.partial(node.accept_chunk, key)
     node.resolver.fetch_chunk(key, CHUNK_BYTES, sources, accept, is_speculative=True)
     scheduler.advance_time(10)
     assert key not in node.chunks
-    node.resolver.may_speculate = lambda source: True
+    node.resolver.is_preferred_source = lambda source: True
     node.resolver.reset_backoff(0)
     scheduler.advance_time(10)
     assert key in node.chunks

@@ -92,7 +92,7 @@ class Channel:
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
         self.server.get_push_account = self._get_account
-        self.resolver.may_speculate = self._may_speculate
+        self.resolver.is_preferred_source = self._is_preferred_source
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
@@ -101,6 +101,7 @@ class Channel:
         self.deadline_factor = 1.0
         self.repair_bytes = 0
         self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
+        self.count_missing_bytes: Callable[[], int] = lambda: 0  # Of the parts that may arrive in this window.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
@@ -313,8 +314,8 @@ class Channel:
         others = [node for node in reachable if node not in children or node in route.tree.producers]
         return others if len(set(others)) >= BACKUP_COUNT else reachable
 
-    def _may_speculate(self, node_id: int) -> bool:
-        """A query for a chunk that may not exist opens a path only in an overdue epoch."""
+    def _is_preferred_source(self, node_id: int) -> bool:
+        """A healthy epoch opens no path."""
         elapsed_seconds = self.outbox.time() - self.finalization_time
         return self._is_connected(node_id) or elapsed_seconds > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
 
@@ -366,7 +367,7 @@ class Channel:
         return get_output_stream(topology.group_count * topology.slice_count)
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
-        return self._count_reserved_bytes(key) if key.index > self.local.state.epoch + 1 else 0
+        return self.repair_bytes * (key.index > self.local.state.epoch + 1)
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return what an upload of `key` leaves for the next block. The budget keeps room for the usual downloads."""
@@ -381,4 +382,8 @@ class Channel:
             for stream, route in self._routes.items()
             if ChunkKey(stream, next_epoch) not in self._chunks
         )
+        # A slow epoch receives more parts than a usual one, and each comes from another peer, whose credit stands.
+        queued_bytes = self._transport.get_queued_bytes(Priority.BACKGROUND)
+        if not self.has_room(queued_bytes + unsent_bytes + self.count_missing_bytes()):
+            return self._transport.budget.get_limit_bytes()
         return byte_count + unsent_bytes + self.repair_bytes

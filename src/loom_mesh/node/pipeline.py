@@ -87,6 +87,8 @@ class Pipeline:
             self._services.consensus.handle_delta_due(statistics.fmean(exchange.list_omitted_outputs({}).values()))
 
     def _write_vote_log(self, effect: WriteVoteLog) -> None:
+        if effect.log.lock_view == 0:
+            self._exchange.handle_first_view_lock(effect.log.epoch)
         self._signing.write_vote_log(effect, functools.partial(self._handle_signature, effect.log.epoch))
 
     def _handle_signature(self, epoch: int) -> None:
