@@ -74,6 +74,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One traffic budget](traffic-budget.md)
 - [Gossip rounds among many groups](exchange-rounds.md)
 - [Deadlines that a whole group shares](exchange-deadlines.md)
+- [Overlap, deadlines for sized tasks, and fixed edges](exchange-overlap.md)
 - [The default payload, and the forecast of `loom plan`](exchange-planning.md)
 - [Aggregation and broadcast on home links](home-link-overlay.md)
 - [Direct exchange, and training during the votes](direct-exchange.md) †

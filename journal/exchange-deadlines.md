@@ -1,5 +1,7 @@
 # Deadlines that a whole group shares
 
+These rules apply to tasks of a fixed size. [exchange-overlap.md](exchange-overlap.md) has those for sized tasks.
+
 ## Problem
 
 With tasks of 30 to 180 s on home links, blocks merged 20 to 96% of the updates. `benchmarks/epoch_time.py` showed
