@@ -10,14 +10,22 @@ NETWORK_SECONDS = 10
 
 
 def run_pipeline(
-    meter, depth, task_seconds, training_seconds, first_epoch=1, stall_seconds=0, apply_seconds=0.0, min_seconds=None
+    meter,
+    depth,
+    task_seconds,
+    training_seconds,
+    first_epoch=1,
+    stall_seconds=0,
+    apply_seconds=0.0,
+    min_seconds=None,
+    wait_seconds=0,
 ):
     """Return the declarations and the lateness after 30 epochs. A stall is a failed view in every second epoch."""
     times, attestation_time, overlap_count = [0.0] * depth, 0.0, max(1, depth - 1)
     merged = SimpleNamespace(commitments=(b"update",))
     for epoch in range(first_epoch, first_epoch + 30):
         attestation_time = max(attestation_time, times[-depth]) + training_seconds
-        end_time = max(attestation_time, times[-overlap_count]) + overlap_count * NETWORK_SECONDS
+        end_time = max(attestation_time, times[-overlap_count]) + overlap_count * (NETWORK_SECONDS + wait_seconds)
         has_failed_view = stall_seconds > 0 and epoch % 2 == 0
         times.append(max(end_time, times[-1] + NETWORK_SECONDS) + has_failed_view * stall_seconds)
         assignment = SimpleNamespace(
@@ -25,9 +33,11 @@ def run_pipeline(
         )
         is_late = meter.record_attestation(assignment, attestation_time)
         meter.record_finalization(SimpleNamespace(epoch=epoch, recent=[merged]), times[-1], has_failed_view)
-    state = SimpleNamespace(controls=SimpleNamespace(max_task_seconds=1000))
-    config = SimpleNamespace(min_task_seconds=min_seconds)
-    local = SimpleNamespace(state=state, config=config, timing=SimpleNamespace(apply_seconds=apply_seconds))
+    state = SimpleNamespace(controls=SimpleNamespace(max_task_seconds=1000), registry=range(16))
+    config = SimpleNamespace(min_task_seconds=min_seconds, pipeline_depth=depth)
+    plan = SimpleNamespace(roofline_epoch_seconds=NETWORK_SECONDS / 2, min_epoch_seconds=0)
+    timing = SimpleNamespace(apply_seconds=apply_seconds, estimate_phase_seconds=lambda _: NETWORK_SECONDS / 4)
+    local = SimpleNamespace(state=state, config=config, plan=plan, timing=timing)
     return meter.create_declarations(local), is_late
 
 
@@ -43,6 +53,12 @@ def test_failed_views_do_not_lengthen_the_declared_duration():
     expected = run_pipeline(meter, 3, 10, 9)
     assert run_pipeline(meter, 3, 10, 9, first_epoch=100, stall_seconds=50) == expected
     assert run_pipeline(TaskMeter(3), 3, 10, 9, stall_seconds=50) == ((), False)
+
+
+@pytest.mark.parametrize(("wait_seconds", "expected_seconds"), [(3, 11.5), (10, 16)])
+def test_wait_for_a_slower_group_does_not_sustain_a_long_duration(wait_seconds, expected_seconds):
+    (declaration,), _ = run_pipeline(TaskMeter(3), 3, NETWORK_SECONDS + wait_seconds, 9, wait_seconds=wait_seconds)
+    assert declaration.milliseconds == pytest.approx(1000 * expected_seconds, abs=1)
 
 
 def test_task_outlasts_the_fixed_work_of_a_node():

@@ -1,7 +1,8 @@
 """Measures how long a task should last, and whether this node's group is too slow. See `chain.task_sizes`.
 
 The time from a group's attestation to the block excludes the group's training, so a longer task does not lengthen it.
-It includes the wait for a slower group, until that group's lateness has shrunk its task.
+But it includes the wait for a slower group. Every lateness would then raise the duration for good, so the declaration
+is lower while it exceeds what the vote phases and the transfers explain.
 """
 
 import math
@@ -15,9 +16,18 @@ from loom_mesh.overlay.local_state import LocalState
 
 SAMPLE_COUNT = 6
 MIN_SAMPLE_COUNT = 3
+NEEDED_TIME_MARGIN = 1.15
+MIN_MEASURED_SHARE = 0.8  # Bounds the idle time if the links are much slower than planned.
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
 # In planned task durations: the group's time per task, and that from the base to the attestation.
 MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.3
+
+
+def _estimate_needed_seconds(local: LocalState) -> float:
+    """Return the duration of an epoch that waits for no group. An exchange and its vote phases take about two."""
+    vote_seconds = 2 * local.timing.estimate_phase_seconds(len(local.state.registry))
+    seconds = 2 * (vote_seconds + local.plan.roofline_epoch_seconds) / min(2, max(1, local.config.pipeline_depth - 1))
+    return NEEDED_TIME_MARGIN * max(seconds, local.plan.min_epoch_seconds)
 
 
 class TaskMeter:
@@ -61,6 +71,7 @@ class TaskMeter:
     def create_declarations(self, local: LocalState) -> tuple[TaskDeclaration, ...]:
         if len(self._network_seconds) < MIN_SAMPLE_COUNT or not local.state.controls.max_task_seconds:
             return ()
-        seconds = max(statistics.median(self._network_seconds), MIN_TASK_APPLY_RATIO * local.timing.apply_seconds)
-        seconds = max(seconds, local.config.min_task_seconds or 0)
+        seconds = statistics.median(self._network_seconds)
+        seconds = min(seconds, max(_estimate_needed_seconds(local), MIN_MEASURED_SHARE * seconds))
+        seconds = max(seconds, MIN_TASK_APPLY_RATIO * local.timing.apply_seconds, local.config.min_task_seconds or 0)
         return (TaskDeclaration(min(math.ceil(1000 * seconds), MAX_PACE_MILLISECONDS)),)
