@@ -61,6 +61,7 @@ def test_only_lost_fragments_are_resent(network, lost_indices):
     assert receiver.payloads == [payload]
     assert len(sender.get_sent_packets()) == 8 + len(lost_indices)
     assert receiver.endpoint.get_inbound_progress(sender.key) == len(payload)
+    assert not receiver.endpoint.has_partial_message(sender.key)
     assert network.clock.count_timers() == 0
 
 

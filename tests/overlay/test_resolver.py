@@ -11,7 +11,7 @@ from loom_mesh.network.chunks import MAX_LEASE_LENGTH, Chunk, ChunkKey, ChunkLea
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.overlay.effects import CancelMessages, Outbox, SendMessage, StartTimer
-from loom_mesh.overlay.resolver import Resolver
+from loom_mesh.overlay.resolver import MAX_TIMEOUT_EXTENSIONS, Resolver
 from loom_mesh.overlay.timing import Timing
 from loom_mesh.sync.downloads import Channel
 from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
@@ -53,6 +53,9 @@ class Node(Outbox):
 
     def get_inbound_progress(self, transport_key):
         return 0
+
+    def has_partial_message(self, transport_key):
+        return False
 
     def expect_bytes(self, transport_key, byte_count):
         pass
@@ -301,3 +304,22 @@ def test_download_resumes_soon_after_a_long_loss_of_replies(scheduler, create_no
     for seconds in range(10, 1000, 10):  # Catch-up resets the backoff of queries in each epoch.
         node.clock.call_later(seconds, functools.partial(node.resolver.reset_backoff, 0))
     assert outage_seconds < measure_download_seconds(scheduler, node, 1, sources) < outage_seconds + 60
+
+
+@pytest.mark.parametrize(("has_partial_message", "timeout_count"), [(False, 1), (True, 1 + MAX_TIMEOUT_EXTENSIONS)])
+def test_only_a_partial_message_extends_the_timeout_at_a_source_with_other_traffic(
+    scheduler, create_node, has_partial_message, timeout_count
+):
+    source, node = create_node(chunk_count=1), create_node()
+    source.rewrite = lambda message: None if isinstance(message, Chunk) and scheduler.now < 1 else message
+    node.get_inbound_progress = lambda _: int(1000 * scheduler.now)
+    node.has_partial_message = lambda _: has_partial_message
+    timeout_seconds = 3 * CHUNK_BYTES / UPLINK + 2 * node.resolver.timing.hop_seconds
+    assert measure_download_seconds(scheduler, node, 1, [source]) // timeout_seconds == timeout_count
+
+
+def test_reply_to_an_earlier_request_extends_the_timeout_of_a_slow_source(scheduler, create_node):
+    source, node = create_node(uplink=UPLINK / 2, chunk_count=8), create_node()
+    node.get_inbound_progress = lambda _: node.received_bytes
+    measure_download_seconds(scheduler, node, 8, [source])
+    assert not node.resolver.has_failed(source.key) and node.sent_counts[ChunkRequest] <= 8 + 2

@@ -212,6 +212,10 @@ class Endpoint:
         session = self._sessions.get_session(transport_key)
         return session.inbound_progress_bytes if session else 0
 
+    def has_partial_message(self, transport_key: bytes) -> bool:
+        session = self._sessions.get_session(transport_key)
+        return session is not None and self._reassembler.has_message(session)
+
     def get_jitter_seconds(self) -> float:
         return self._reassembler.get_jitter_seconds()
 

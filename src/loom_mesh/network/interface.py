@@ -146,6 +146,9 @@ class Transport(Protocol):
     def get_inbound_progress(self, transport_key: bytes) -> int:
         """Return a counter of the payload bytes of fragmented messages received from a peer, duplicates excluded."""
 
+    def has_partial_message(self, transport_key: bytes) -> bool:
+        """Return whether only some fragments of a message from a peer have arrived."""
+
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""
 

@@ -83,6 +83,9 @@ class Reassembler:
         is_late = len(self._late_peers) >= _MIN_LATE_PEERS or (session and session.transport_key in self._late_peers)
         return self._limits.window_seconds / 4 if is_late else 0
 
+    def has_message(self, session: Session) -> bool:
+        return session in self._messages
+
     def get_message(self, session: Session, sequence: int) -> PartialMessage | None:
         messages = self._messages.get(session)
         return messages.get(sequence) if messages else None
