@@ -113,7 +113,7 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
 
     sync, exchange = services.sync, create_receiver(senders.match_account, handle_exchange_message)
     merge_auditor = create_receiver(senders.match_account, services.merge_auditor.handle_message)
-    router.add_route(ResultVote, None, exchange)
+    router.add_route(ResultVote, lambda vote: TrafficAccount.RETRY if vote.is_retry else None, exchange)
     router.add_route(ChunkMessage, _get_transfer_account, merge_auditor, condition=_is_merge_input)
     router.add_route(ChunkMessage, get_exchange_account, exchange, condition=_is_exchange_chunk)
     router.add_route(ChunkMessage, _get_transfer_account, create_receiver(senders.match_any, handle_sync_message))
