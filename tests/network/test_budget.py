@@ -85,12 +85,20 @@ def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
     assert budget.try_spend(TrafficAccount.CONSENSUS, 100)
 
 
+@pytest.mark.parametrize("previous_bytes", [LIMIT_BYTES, CAP_BYTES + 1])
+def test_window_after_an_overrun_refuses_no_vote(budget, counters, previous_bytes):
+    run_windows(budget, counters, [previous_bytes])
+    counters.sent_bytes += LIMIT_BYTES
+    assert budget.try_spend(TrafficAccount.CONSENSUS, 100) == (previous_bytes > CAP_BYTES)
+    assert (budget.find_closed_account() > TrafficAccount.CONSENSUS) == (previous_bytes > CAP_BYTES)
+
+
 @pytest.mark.parametrize("sent_bytes", [LIMIT_BYTES, 3 * LIMIT_BYTES])
 def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters, sent_bytes):
     budget.set_view_reserve(20_000)
     counters.sent_bytes = sent_bytes
     budget.renew_window()
-    assert budget.get_available_bytes(TrafficAccount.DECISION) == 0.48 * LIMIT_BYTES
+    assert budget.get_available_bytes(TrafficAccount.RETRY) == LIMIT_BYTES // 2 - 11_000
     assert 0 < budget.get_available_bytes(TrafficAccount.EXCHANGE) <= LIMIT_BYTES // 2 - 20_000
 
 

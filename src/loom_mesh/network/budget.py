@@ -75,6 +75,7 @@ class TrafficBudget:
         self._usual_samples = deque([int(USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         self.window_index = self.epoch = 0
+        self._is_recovering = False  # The previous window has exceeded the cap.
         self.on_allowance: Callable[[], None] = lambda: None  # Called after each start and renewal of a window.
         self._reset_window()
 
@@ -82,6 +83,7 @@ class TrafficBudget:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
         if not (self.has_failed_view or self.is_extended() or self.lag_epoch_count):
             self._usual_samples.append(self._count_usual_bytes())
+        self._is_recovering = self._exceeds_limit(self._limit_bytes) and not self.lag_epoch_count
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._reset_window()
         self.on_allowance()
@@ -120,7 +122,7 @@ class TrafficBudget:
         free_bytes = self._count_free_bytes() - int(REVOCATION_SHARE * self._limit_bytes)
         if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE):
             return None
-        first_account = TrafficAccount.TRANSPORT if self._is_over_cap() else TrafficAccount.DECISION
+        first_account = TrafficAccount.TRANSPORT if self._accepts_all_votes() else TrafficAccount.DECISION
         accounts = (account for account in TrafficAccount if account >= first_account)
         return next(account for account in accounts if free_bytes <= self._get_reserve_bytes(account))
 
@@ -190,7 +192,7 @@ class TrafficBudget:
 
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""
-        if account <= TrafficAccount.CONSENSUS and self._is_over_cap():
+        if account <= TrafficAccount.CONSENSUS and self._accepts_all_votes():
             return self._window_limit_bytes - self._spent_bytes[account]
         free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
         spent_bytes, max_bytes = self._spent_bytes[account], _CEILING_SHARES.get(account, 1) * self._window_limit_bytes
@@ -207,7 +209,7 @@ class TrafficBudget:
         return min(free_bytes, int(max_bytes) - spent_bytes)
 
     def _count_upkeep_room_bytes(self) -> int:
-        if self._is_over_cap():
+        if self._accepts_all_votes():
             return self._limit_bytes
         return self._count_free_bytes() + round((UPKEEP_LEVEL_SHARE - 1) * self._limit_bytes)
 
@@ -242,10 +244,15 @@ class TrafficBudget:
             0, byte_count - self._spent_bytes[TrafficAccount.SYNC] - self._spent_bytes[TrafficAccount.MEMBERSHIP]
         )
 
+    def _accepts_all_votes(self) -> bool:
+        """Refused votes lengthen an epoch, which fills more windows. So they end once they have not kept P5."""
+        return self._is_recovering or self._exceeds_limit(self._limit_bytes)
+
     def _is_over_cap(self) -> bool:
-        """Refusing votes can then no longer keep P5, and would let the peers that have caused it stall the mesh."""
-        slack_bytes = SLACK_SHARE * self._limit_bytes
-        return self._count_sent_bytes() + self._count_inbound_bytes() > self._window_limit_bytes + slack_bytes
+        return self._exceeds_limit(self._window_limit_bytes)
+
+    def _exceeds_limit(self, limit_bytes: int) -> bool:
+        return self._count_sent_bytes() + self._count_inbound_bytes() > limit_bytes + SLACK_SHARE * self._limit_bytes
 
     def _count_free_bytes(self) -> int:
         inbound_bytes = self._count_inbound_bytes()
