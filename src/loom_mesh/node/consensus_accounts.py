@@ -1,4 +1,4 @@
-"""The urgency of each message of consensus. A window that fills sheds the leaders' views first."""
+"""The urgency of each message of consensus. A window that fills sheds the views of later leaders first."""
 
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
@@ -6,11 +6,22 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.messages import (
     Acknowledgement,
     Announcement,
+    BlockTemplate,
     BroadcastRequest,
     Contribution,
     Message,
+    Proposal,
     ViewStatus,
 )
+
+
+def _get_view_account(view: int) -> TrafficAccount:
+    """View 0 is the cheapest way to end a window, however full it is."""
+    return TrafficAccount.CONSENSUS if view else TrafficAccount.DECISION
+
+
+def get_proposal_account(message: Proposal | BlockTemplate) -> TrafficAccount:
+    return _get_view_account(message.view if isinstance(message, Proposal) else 0)
 
 
 def get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
@@ -20,12 +31,14 @@ def get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
     if kind == Kind.COMMIT or (kind, view) == (Kind.PREPARE, VIEWS_PER_ROUND):
         return TrafficAccount.DECISION
     is_retry = isinstance(vote, Acknowledgement) or vote.needs_acknowledgement
-    return TrafficAccount.RETRY if is_retry else TrafficAccount.CONSENSUS
+    if is_retry:
+        return TrafficAccount.RETRY
+    return _get_view_account(view) if kind == Kind.PREPARE else TrafficAccount.CONSENSUS
 
 
 def get_certificate_account(message: Certificate | Announcement | BroadcastRequest) -> TrafficAccount:
     if message.topic.kind == Kind.PROPOSE:
-        return TrafficAccount.CONSENSUS
+        return _get_view_account(message.topic.index)
     return TrafficAccount.FINALITY if message.topic.kind == Kind.COMMIT else TrafficAccount.DECISION
 
 
@@ -36,6 +49,8 @@ def find_charged_account(message: Message) -> TrafficAccount | None:
             return TrafficAccount.FINALITY
         case Contribution() | Acknowledgement():
             return get_vote_account(message)
+        case Proposal() | BlockTemplate():
+            return get_proposal_account(message)
         case ViewStatus():
             return TrafficAccount.FINALITY
         case Announcement() | BroadcastRequest():

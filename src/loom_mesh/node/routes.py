@@ -46,7 +46,7 @@ from loom_mesh.network.messages import (
     UnloggedPollReply,
     ViewStatus,
 )
-from loom_mesh.node.consensus_accounts import get_certificate_account, get_vote_account
+from loom_mesh.node.consensus_accounts import get_certificate_account, get_proposal_account, get_vote_account
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.message_router import MessageRouter, create_receiver
 from loom_mesh.node.sender_classes import SenderClasses
@@ -74,7 +74,8 @@ def _add_consensus_routes(
 
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
     router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
-    router.add_route(Proposal | BlockTemplate | BroadcastSubscription | BodyRequest, None, consensus)
+    router.add_route(Proposal | BlockTemplate, get_proposal_account, consensus)
+    router.add_route(BroadcastSubscription | BodyRequest, None, consensus)
     router.add_route(Announcement | BroadcastRequest, get_certificate_account, consensus)
     router.add_route(ViewStatus, POLLING, consensus)
     router.add_route(
