@@ -35,3 +35,14 @@ Computed on the real state transition, after 2,500 of 4,000 nodes left in one bl
   the forgery probability by the number of variants. It was not measured; the threshold assumes 15% hostile nodes, not 10%.
 - Roles that use one whole order of the public nodes (vote aggregators, registration relays) shift when a node leaves.
   They affect delay only.
+
+## The beacon value is revealed at the parent's lock
+
+A leader publishes its template once it has locked the parent, before the parent's commit certificate. Checked by reading:
+
+- **No fork.** A template names no parent, and its beacon signature covers only the run and the epoch. Each voter builds the block on its own finalized parent.
+- **No ban.** The vote log permits one template per epoch, whichever parent is committed. A proposal is another topic, and waits for the commit certificate.
+- **More seeds, within the slack.** The leader forwards the lock before its template, so the parent is usually decided. But attackers that withhold a prepare
+  certificate until its view ends can learn the next value and still replace the parent. That looks one honest value ahead and no further, because the value after it
+  waits for the parent's commit. If it always succeeded, the `1 / (1 - 2c)` seeds of a share `c` of controlled views would be squared: 2.0 at 15%, 9 at a third,
+  and the allowed 16 at 37.5% (calculated). Waiting for the commit would put the template's broadcast on the critical path of every epoch.
