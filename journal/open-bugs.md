@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
 | A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Needs a threshold beacon](merge-audits.md) |
+| A merge audit is dropped with an alarm if all its honest mergers have left | `node/test_merge_audits.py` | Needs a handover of the inputs. An exemption would let a captured group leave unnoticed |
 | A stolen secret decrypts address lookups | `network/test_neighbors.py` | [A handshake nearly doubles their cost](key-exchange.md) |
 | Denial of service by members | `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |

@@ -95,6 +95,26 @@ def test_churn_raises_no_alarm(max_fan_in):
 
 
 @pytest.mark.slow
+def test_honest_mergers_that_all_leave_before_their_audit_raise_no_alarm(monkeypatch, request):
+    monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 10)
+    simulation = create_simulation({"final_epoch": 1})
+    for host in simulation.hosts:
+        host.has_stalled_audits = True
+    assert simulation.run_until(lambda: any(case.merge_role for case in get_state(simulation).audits.pending))
+    (case,) = (case for case in get_state(simulation).audits.pending if case.merge_role)
+    for node_id in case.members:
+        simulation.request_leave(simulation.hosts[node_id])
+    assert simulation.run_until(lambda: not any(simulation.hosts[node_id].is_running for node_id in case.members))
+    for host in simulation.hosts:
+        host.has_stalled_audits = False
+    assert simulation.run_until(lambda: get_state(simulation).is_finished, 3000)
+    assert get_state(simulation).banned == {}
+    reason = "only the merging group holds the inputs, and no departure hands them over"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert get_state(simulation).audits.dropped_count == 0
+
+
+@pytest.mark.slow
 def test_jury_passes_a_merge_whose_auditor_is_silent():
     simulation = create_simulation({"final_epoch": 6})
     assert simulation.run_until(lambda: get_state(simulation).audits.pending)
