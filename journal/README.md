@@ -75,7 +75,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Gossip rounds among many groups](exchange-rounds.md)
 - [Deadlines that a whole group shares](exchange-deadlines.md)
 - [Overlap, deadlines for sized tasks, and fixed edges](exchange-overlap.md)
-- [The default payload, and the forecast of `loom plan`](exchange-planning.md)
+- [The payload that the byte table leaves](exchange-planning.md)
+- [The task and the payload for the least time to a loss](time-to-loss.md)
 - [Aggregation and broadcast on home links](home-link-overlay.md)
 - [Direct exchange, and training during the votes](direct-exchange.md) †
 - [The default group count](default-group-count.md) †
