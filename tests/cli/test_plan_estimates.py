@@ -15,13 +15,17 @@ from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.learning.training_config import TrainingConfig
 
 
-# The simulated medians of journal/exchange-planning.md.
+# The simulated means of journal/time-to-loss.md.
 @pytest.mark.parametrize(
-    ("node_count", "payload_bytes", "measured_seconds"),
-    [(64, 8000, 11), (512, 6000, 13.5), (512, 8000, 17), (1400, 4000, 16.6), (4000, 3000, 24)],
+    ("node_count", "settings", "measured_seconds"),
+    [
+        (64, {"payload_bytes": 8000}, 9.9),
+        (512, {"payload_bytes": 6000}, 13.1),
+        (512, {"payload_bytes": 6000, "max_fan_in": 8}, 13.8),
+    ],
 )
-def test_forecast_does_not_understate_measured_epoch_times(node_count, payload_bytes, measured_seconds):
-    config = RunConfig(mesh=MeshConfig(payload_bytes=payload_bytes, task_seconds=8))
+def test_forecast_does_not_understate_measured_epoch_times(node_count, settings, measured_seconds):
+    config = RunConfig(mesh=MeshConfig(task_seconds=8, final_epoch=800, **settings))
     assert 0.9 < estimate_run(config, create_plan(config, node_count)).epoch_seconds / measured_seconds < 1.2
 
 

@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import asdict
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.planner import create_epoch_settings, create_plan
 from loom_mesh.chain.task_sizes import MAX_TASK_SIZE_RATIO, estimate_min_task_seconds, limit_task_size
 from loom_mesh.cli.forecast import estimate_run
+from loom_mesh.cli.resources import estimate_memory_needs
 from loom_mesh.cli.run_file import read_run_config
 from loom_mesh.cli.speedup_model import estimate_pace_share, estimate_token_ratio
 from loom_mesh.learning.model_config import MODEL_PRESETS
@@ -48,7 +49,8 @@ def test_learner_model_matches_measured_speedups(group_count, payload_bytes, tas
 
 @pytest.mark.parametrize(("node_count", "min_token_count"), [(300, 3e9), (4000, 30e9)])
 def test_large_run_trains_for_most_of_its_epoch(tmp_path, node_count, min_token_count):
-    _, plan, forecast = forecast_large_run(tmp_path, node_count)
+    config, plan, forecast = forecast_large_run(tmp_path, node_count)
+    assert estimate_memory_needs(config, create_epoch_settings(config, plan.exchange)).gpu_node_host_bytes <= 13e9
     assert min_token_count <= forecast.tokens_per_day < 86_400 * 5000 * plan.group_count
     assert plan.windows.find_fullest().total_bytes <= plan.usable_traffic_bytes
 

@@ -16,7 +16,7 @@ DEFAULT_TOKENS_PER_SECOND = 5000  # One GPU on the 1.3B model.
 LINK_UTILIZATION = 0.5  # Uneven links, repairs and silent attackers take the rest.
 DOWNLINK_UTILIZATION = 0.75  # Concurrent senders overflow its queue, and repeat a third of their bytes.
 TRANSFER_FACTOR = 3  # From the release of the sketches until a quorum holds the delta, in roofline epoch times.
-QUEUEING_FACTOR = 1.6  # What parts on the same links add to the two vote phases, in roofline epoch times.
+QUEUEING_FACTOR = 1.1  # What parts on the same links add to the two vote phases, in roofline epoch times.
 
 
 class Forecast(NamedTuple):

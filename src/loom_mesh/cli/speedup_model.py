@@ -17,10 +17,10 @@ REFERENCE_DENSITY, HALF_EFFICIENCY_DENSITY = 8000 / 1_016_960, 2800 / 1_016_960
 
 MAX_CPU_PARAMETER_COUNT = 50_000_000
 CPU_SECONDS_PER_PARAMETER = 45e-9  # The sketch and the delta, on one core.
-# Per epoch at 1.3B. The host applies a delta while the GPU trains, but a task waits for its own host work.
-GPU_PRODUCT_SECONDS_PER_PARAMETER = 0.6 / 1.31e9
-COPIED_BYTES_PER_PARAMETER, COPIED_BYTES_PER_SECOND = 25e9 / 1.31e9, 10e9
-HOST_SECONDS_PER_PARAMETER, HOST_SECONDS_PER_PAYLOAD_BYTE, HOST_CORE_COUNT = 4.3 / 1.31e9, 2.4 / 5e6, 4
+# Counted per epoch at 1.3B on a 10 GB card, as if none of them overlapped. The host applies a delta during training.
+GPU_PRODUCT_SECONDS_PER_PARAMETER = 1.1 / 1.31e9
+COPIED_BYTES_PER_PARAMETER, COPIED_BYTES_PER_SECOND = 17e9 / 1.31e9, 10e9  # While no pass can run.
+HOST_SECONDS_PER_PAYLOAD_BYTE, HOST_CORE_COUNT = 6.3 / 20e6, 6  # Selection and encoding.
 
 SPEED_SIGMA = 0.5  # Of the logarithm of uneven speeds: a sixth of the nodes is 1.65 times slower than the median.
 QUANTILE_COUNT = 200
@@ -45,10 +45,9 @@ def list_fixed_seconds(model: ModelConfig, payload_bytes: int) -> dict[str, floa
     count = model.parameter_count
     if count <= MAX_CPU_PARAMETER_COUNT:
         return {"sketch and delta": CPU_SECONDS_PER_PARAMETER * count}
-    host_seconds = HOST_SECONDS_PER_PARAMETER * count + HOST_SECONDS_PER_PAYLOAD_BYTE * payload_bytes
     return {
         "copies to and from the GPU": COPIED_BYTES_PER_PARAMETER * count / COPIED_BYTES_PER_SECOND,
-        "host work": host_seconds / HOST_CORE_COUNT,
+        "encoding": HOST_SECONDS_PER_PAYLOAD_BYTE * payload_bytes / HOST_CORE_COUNT,
         "rotations": GPU_PRODUCT_SECONDS_PER_PARAMETER * count,
     }
 

@@ -9,13 +9,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import SECONDS_PER_DAY, Plan, PlanError, create_plan
+from loom_mesh.chain.planner import SECONDS_PER_DAY, Plan, PlanError, create_epoch_settings, create_plan
 from loom_mesh.chain.task_sizes import follow_epoch_duration
 from loom_mesh.cli.forecast import Forecast, estimate_run
+from loom_mesh.cli.resources import estimate_memory_needs
 
-PAYLOAD_STEP, DURATION_STEP = 2**0.5, 2**0.125
-MAX_PAYLOAD_STEP_COUNT, MAX_DURATION_STEP_COUNT = 10, 32
+PAYLOAD_STEP, DURATION_STEP = 2 ** (1 / 3), 2**0.125
+MAX_PAYLOAD_STEP_COUNT, MAX_DURATION_STEP_COUNT = 12, 32
 MAX_SLOWDOWN = 1.03  # The noise of the learner's measurements.
+MAX_HOST_MEMORY_BYTES = 13e9  # What a machine with 16 GB can spare.
 
 TaskSizer = Callable[[RunConfig, Plan], RunConfig]
 
@@ -35,7 +37,7 @@ def size_following_task(config: RunConfig, plan: Plan, tokens_per_second: float)
 
 
 def _list_payloads(config: RunConfig, node_count: int) -> Iterator[tuple[RunConfig, Plan]]:
-    """Yield the default, then larger payloads. Only a daily traffic limit can make a smaller one better."""
+    """Yield the default, then the larger payloads that fit a home machine, and under a daily limit the smaller ones."""
     mesh, default_plan = config.mesh, create_plan(config, node_count)
     yield config, default_plan
     if mesh.payload_bytes or mesh.max_payload_bytes:
@@ -48,6 +50,9 @@ def _list_payloads(config: RunConfig, node_count: int) -> Iterator[tuple[RunConf
             try:
                 plan = create_plan(candidate, node_count)
             except PlanError:  # The payload is too small for `mesh.group_count`.
+                break
+            needs = estimate_memory_needs(candidate, create_epoch_settings(candidate, plan.exchange))
+            if step > 1 and needs.gpu_node_host_bytes > MAX_HOST_MEMORY_BYTES:
                 break
             yield candidate, plan
             if plan.exchange.payload_bytes < payload_bytes:
