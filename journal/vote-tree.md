@@ -29,8 +29,11 @@ failover. The mean node pays 0.4 kB more. Only the first two rows have a baselin
 | 1,000 nodes, healthy, epochs 1 to 7 | 17.8 kB | 1.9 + 1.6 | 73 kB |
 | 512 nodes, every leader equivocates | 23.9 kB | 1.8 + 1.6 | **91 kB**, nine overruns; the worst had 36 kB of parts |
 | 256 nodes, the same | 22.8 kB | 1.1 + 1.2 | 80 kB |
+| 256 nodes, 15% stopped | 16.7 kB | 2.5 + 2.2 | 70 kB |
+| 20% stopped | 14.6 kB | 3.7 + 2.3 | 59 kB |
+| 20% stopped, attackers hoard roles | 18.5 kB | 4.2 + 6.0 | 68 kB |
 
-In the last two, the busiest node was also a standby, and so served both sets.
+With hostile leaders, the busiest node was also a standby, and so served both sets.
 
 ## Each step
 
@@ -52,6 +55,8 @@ The model had gained 11 s from reporting at the share. The product already repor
 - **Punchable aggregators in epochs of minutes.** Two seeds of `home_long_tasks` stalled for good: a stall closes the paths between NATs, and public nodes
   with full windows cannot reopen them. Only public nodes now aggregate at such a pace, and seed 101 fell from 362 to 73 kB (81 kB with the old tree).
 - **The same aggregators in every round.** One received 74 kB in two failed rounds. From view 4 on, relays are drawn for each view.
+- **Deferring the escalation of prepare votes and timeouts.** In a build whose uploads starved, the busiest of 512 nodes had 42 kB of votes with it and without (S). The bytes
+  were improved reports of signatures that arrived late, up to 146 for heartbeats at one root. Those now back off too (8 to 4 per edge, U); that mesh was not run again.
 - **The rollback check** gave up before the path to an aggregator behind NAT was open. It now waits three times as long for those.
 - **Substitute relays** started after one stall, because no consensus message came from a public node. All nodes chose the same contact (86 kB).
   They now wait for a pause in which the transport hears no public node.

@@ -276,3 +276,13 @@ def test_aggregators_that_sign_nothing_are_bypassed_after_a_late_commit(create_m
     assert routes.select_route(mesh.tree, cell, [51]).copy_count == cell.copy_count
     routes.record_late_commit()
     assert routes.select_route(mesh.tree, cell, [51]).copy_count == cell.copy_count + 2
+
+
+@pytest.mark.parametrize(("topic", "max_count"), [(TOPIC, 5), (HEARTBEAT_TOPIC, 4)])
+def test_signatures_that_arrive_over_a_whole_epoch_cause_few_reports(create_mesh, topic, max_count):
+    mesh = create_mesh(400, topic=topic)
+    mesh.cast_votes(mesh.nodes[::2], 0, spread_seconds=1)
+    mesh.cast_votes(mesh.nodes[1::8], 20, spread_seconds=20)
+    reports = [item for item in mesh.network.sent_messages if isinstance(item[2], Contribution) and item[2].level]
+    counts = Counter((sender, receiver) for sender, receiver, item in reports if not item.needs_acknowledgement)
+    assert max(counts.values()) <= max_count

@@ -28,6 +28,7 @@ MAX_DIGESTS_PER_SENDER = 3
 MAX_VERIFICATION_COUNT = 12  # Per sender, range and epoch duration.
 DEBOUNCE_HOPS = 1.5  # A count other than the share waits this long for further signatures, longer after each report.
 DEBOUNCE_BACKOFF = Backoff()
+MAX_DEBOUNCE_DELAY = 3  # In overdue times.
 NEAR_SHARE = 0.8  # Below this fraction of its share, a range also waits for the spread.
 HEARTBEAT_HOPS_PER_LEVEL = 3
 RETRY_GROWTH = 1.5
@@ -228,15 +229,14 @@ class Aggregation:
         share, hop_seconds = self._compute_share(vote_range), self._local.timing.hop_seconds
         if pool.reported_signer_count < share <= pool.signer_count:
             return 0
+        report_count = self._report_counts[vote_range]
         if not self._on_certificate:
             # The deadlines of all levels start at the commit certificate, so that their waits do not add up.
             level_seconds, now = HEARTBEAT_HOPS_PER_LEVEL * hop_seconds, self._outbox.time()
-            return max(
-                level_seconds, min(now, self._vote_time) + self._spread_seconds + vote_range.level * level_seconds - now
-            )
-        delay = DEBOUNCE_BACKOFF.compute_delay(
-            DEBOUNCE_HOPS * hop_seconds, self._report_counts[vote_range], self._overdue_seconds
-        )
+            deadline = min(now, self._vote_time) + self._spread_seconds + vote_range.level * level_seconds
+            return max(DEBOUNCE_BACKOFF.compute_delay(level_seconds, report_count), deadline - now)
+        max_seconds = MAX_DEBOUNCE_DELAY * self._overdue_seconds
+        delay = DEBOUNCE_BACKOFF.compute_delay(DEBOUNCE_HOPS * hop_seconds, report_count, max_seconds)
         return delay + self._spread_seconds * (pool.signer_count < NEAR_SHARE * share)
 
     def _select_pool(self, vote_range: VoteRange) -> tuple[bytes, _Pool]:

@@ -18,9 +18,10 @@ _PHASES = {Kind.HEARTBEAT: 0, Kind.PREPARE: 1, Kind.COMMIT: 2}
 
 class AggregationTree:
     def __init__(self, tree: VoteTree, relays: Sequence[int], topic: Topic) -> None:
-        """A flat tree has only relays. The topics of an epoch then take consecutive ones, which spreads the load.
+        """A flat tree has only relays, of which the topics of an epoch take consecutive ones.
 
-        So have the views after the default block's. Their load has no bound, and a stall closes the paths between NATs.
+        Views after that of the default block also use only relays: their number has no bound, and a stall closes the
+        paths between NATs.
         """
         self.has_only_relays = tree.is_flat or topic.index > VIEWS_PER_ROUND
         self.vote_tree, self.topic, self._relays, self._first_position = tree, topic, relays, 0

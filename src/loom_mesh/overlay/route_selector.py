@@ -9,7 +9,7 @@ from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange
+from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange, VoteTree
 from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT, Route, extend_route
 
@@ -47,16 +47,8 @@ class RouteSelector:
             return self._select_relay_route(tree, parent)
         candidates, fixed_count = tree.list_candidates(parent), len(parent.aggregators)
         miss_count = self._count_misses(parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
-        has_missed = self.state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
-        has_standby = miss_count > 0 or has_missed or tree.vote_tree.is_degraded
-        has_standby |= (self._is_late() and not parent.parent) or (
-            tree.vote_tree.has_few_candidates and parent.level > 1
-        )
-        copy_count, aggregators, relays = (
-            parent.copy_count + has_standby,
-            candidates[:fixed_count],
-            candidates[fixed_count:],
-        )
+        copy_count = parent.copy_count + (miss_count > 0 or self._needs_standby(tree.vote_tree, parent))
+        aggregators, relays = candidates[:fixed_count], candidates[fixed_count:]
         if miss_count >= DRAWN_MISS_COUNT:  # The standbys last as long as the aggregators, so they may be hostile too.
             nodes = list(dict.fromkeys((*candidates[:copy_count], *relays[:DRAWN_COPY_COUNT])))
             return Route(nodes, len(nodes))
@@ -68,6 +60,11 @@ class RouteSelector:
                 candidates=aggregators + sorted(relays, key=suspects.__contains__), suspects=suspects
             )
         return extend_route(route, self.silent_nodes)
+
+    def _needs_standby(self, tree: VoteTree, parent: VoteRange) -> bool:
+        has_missed = self.state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
+        is_late_root = parent is tree.root and self._is_late()
+        return has_missed or is_late_root or tree.is_degraded or (tree.has_few_candidates and parent.level > 1)
 
     def _select_suspects(self, nodes: Sequence[int], view: int) -> set[int]:
         return {node for node in nodes if not self.is_recent_signer(node, view)}
