@@ -103,7 +103,7 @@ def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters,
 
 
 def test_upkeep_funds_polls_in_a_full_window_but_not_beyond_the_cap(budget, counters):
-    counters.sent_bytes = LIMIT_BYTES
+    counters.sent_bytes = LIMIT_BYTES - 1000
     budget.refill_upkeep()
     assert budget.try_spend(TrafficAccount.POLLING, 1500)
     assert not budget.try_spend(TrafficAccount.POLLING, 1)

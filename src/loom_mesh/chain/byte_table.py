@@ -1,6 +1,6 @@
 """The bytes of one traffic window besides sketches and deltas, by role. They are sent plus received, at IP level.
 
-A node keeps its role's reserve free for failed views. The planner gives the payload what the roles leave.
+A node keeps the busiest role's reserve free for failed views. The planner gives the payload what the roles leave.
 """
 
 from typing import NamedTuple

@@ -50,8 +50,8 @@ _RESERVE_SHARES = {
 # All further shares are of the limit.
 MAX_RESERVE_SHARE = 0.38
 SLACK_SHARE = 0.05  # From the limit to the cap. It absorbs first contacts and keepalives.
-_LEVEL_SHARES = {TrafficAccount.FINALITY: 1.04, TrafficAccount.DECISION: 0.98}
-UPKEEP_LEVEL_SHARE = 1.015
+_LEVEL_SHARES = {TrafficAccount.FINALITY: 1.03, TrafficAccount.DECISION: 0.945}
+UPKEEP_LEVEL_SHARE, GRANT_LEVEL_SHARE = 1.005, 1.02
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
 MAX_CREDIT_SHARE = 0.12  # Many keys could otherwise close all accounts with one message each.
 MIN_CREDIT_BYTES = 4000
@@ -154,11 +154,11 @@ class TrafficBudget:
         return True
 
     def try_spend_grant(self, byte_count: int) -> bool:
-        """TRANSPORT pays, up to the level of FINALITY. Beyond the cap, grants stop at half of its ceiling."""
+        """TRANSPORT pays, beyond its own level. Beyond the cap, grants stop at half of its ceiling."""
         if self._is_over_cap():
             has_room = self.get_spent_share(TrafficAccount.TRANSPORT) < 0.5
             return has_room and self.try_spend(TrafficAccount.TRANSPORT, byte_count)
-        is_spent = byte_count <= self._count_regular_bytes(TrafficAccount.FINALITY)
+        is_spent = byte_count <= self._count_free_bytes() + (GRANT_LEVEL_SHARE - 1) * self._limit_bytes
         self._spent_bytes[TrafficAccount.TRANSPORT] += is_spent * byte_count
         return is_spent
 

@@ -157,10 +157,6 @@ class Broadcast:
         """Subscribe again to one source, which may have restarted and forgotten this node."""
         self._send_subscriptions(self.sources[attempt % min(SOURCE_COUNT, len(self.sources) or 1) :][:1])
 
-    def count_copies(self) -> int:
-        """Return to how many nodes this one pushes each message."""
-        return max(len(self._list_children()), math.ceil(self._ranking.count_children(self._local.node_id)))
-
     def publish_message(self, message: BroadcastMessage, sender: int | None = None) -> None:
         """Pass on a message that this node has verified or, without `sender`, created."""
         announcement, ranking = create_announcement(message), self._ranking
