@@ -20,7 +20,6 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
 | Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
-| Catch-up on a slow downlink | `sync/test_starved_downloads.py` | [Failed](bugs/starved-downloads.md) |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py`, `testbed/simulator/test_timeline.py` | [Is open](bugs/cap-campaign.md) |
 | A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](bugs/starved-downloads.md) |

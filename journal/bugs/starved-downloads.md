@@ -18,10 +18,22 @@ pays for the next request. That catch-up takes under 100 epochs instead of about
 failure. On real processes and saturated cores, a tester saw up to 35% in three of three runs, and none without the newcomer. A sole founder that admits 8 or
 16 newcomers at once has a few long epochs, of up to 83 s, which exceed the cap as [other failed rounds](cap-campaign.md) do.
 
-## Open: a slow downlink
+## A slow downlink
 
-Request timeouts assume a downlink as fast as the planned uplink. At a tenth of that, half of the bytes arrive twice, and a catch-up takes 8 epochs instead
-of 2. At 3%, it sometimes never ends. Doubling the timeouts after each late reply, up to eightfold, halved the time at 4% and 10%, but one of two seeds still
+Request timeouts assumed a downlink as fast as the planned uplink. At a tenth of that, half of the bytes arrived twice, and a catch-up took 8 epochs instead
+of 2. At 3%, it sometimes never ended. Doubling the timeouts after each late reply, up to eightfold, halved the time at 4% and 10%, but one of two seeds still
 stayed behind at 3%. It would also let a hostile source lengthen the timeouts that expose withholding, so it was withdrawn.
+
+The order of the replies separates the two cases. A node's own queue delays all sources in order, while a withholding source is overtaken. So each
+valid reply restarts the timeouts of all downloads, until a request that is half a timeout younger has been answered (`overlay/reply_order.py`).
+The exchange keeps its fixed timeouts.
+
+| Downlink, of the planned uplink | Seconds until registered: before | Restart only | Also twice the latest interval between replies | Chunks received per chunk needed: before, after |
+|---|---|---|---|---|
+| 10% | 179 | 60 | 60 | 1.50, 1.04 |
+| 3% | 1,109 and 1,099 | 718 | 209, 300 and 300 | 2.5, 1.2 to 1.5 |
+
+At 3%, the link needs about 160 s for the data, and the remaining duplicates are mostly ledger entries. **Cost:** when no honest source has
+anything left to deliver, a hostile one can delay each of its open requests by up to eight further timeouts, if it delivers the one before late.
 
 **Tests.** `tests/sync/test_starved_downloads.py`.

@@ -94,13 +94,13 @@ def test_newcomer_behind_a_symmetric_nat_outruns_the_chain_under_a_small_cap():
     assert reaches_registry_size(simulation, 5, last_epoch=200)
 
 
-@pytest.mark.slow
-def test_slow_downlink_receives_few_chunks_twice(request):
+def join_on_slow_downlink(downlink_share, last_epoch):
+    """Return the keys of the chunks that a newcomer has received when it is registered."""
     mesh = replace(SMALL_MESH, traffic_fraction=0.6, snapshot_interval_epochs=16, uplink_bits_per_second=200_000)
     run = RunConfig(model=replace(TINY_MODEL, vocabulary_size=64), mesh=mesh)
     simulation = start_mesh(run, node_count=10, epoch=20, checkpoint_bytes=99_000, training_seconds=30)
     newcomer, keys = simulation.admit_host(), []
-    newcomer.link.downlink_bytes_per_second = 0.1 * simulation.genesis.plan.uplink_bytes_per_second
+    newcomer.link.downlink_bytes_per_second = downlink_share * simulation.genesis.plan.uplink_bytes_per_second
     handle_message = newcomer.process.core.handle_message
 
     def record_chunk(peer, payload):
@@ -109,7 +109,17 @@ def test_slow_downlink_receives_few_chunks_twice(request):
         handle_message(peer, payload)
 
     newcomer.process.core.handle_message = record_chunk
-    assert reaches_registry_size(simulation, 11, last_epoch=60)
-    reason = "the timeouts of requests assume a downlink as fast as the planned uplink"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert reaches_registry_size(simulation, 11, last_epoch)
+    return keys
+
+
+@pytest.mark.slow
+def test_slow_downlink_receives_few_chunks_twice():
+    keys = join_on_slow_downlink(0.1, last_epoch=60)
     assert len(keys) < 1.05 * len(set(keys)), len(keys) / len(set(keys))
+
+
+@pytest.mark.slow
+def test_newcomer_catches_up_on_a_downlink_that_is_slower_than_one_chunk_per_timeout():
+    keys = join_on_slow_downlink(0.03, last_epoch=35)  # The entries and deltas alone take five epochs.
+    assert len(keys) < 2 * len(set(keys)), len(keys) / len(set(keys))

@@ -13,6 +13,7 @@ from loom_mesh.network.messages import ChunkMessage, CustodyMessage, CustodyQuer
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.progress import Progress
+from loom_mesh.overlay.reply_order import ReplyOrder
 from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
@@ -68,10 +69,11 @@ class SyncService:
         self._mesh_epoch = local.state.epoch
         self._served_epoch = -1
         self._history_epoch = -1  # Of the ledger, at the latest tick of the history.
-        self._channels = {}
+        self._channels, reply_order = {}, ReplyOrder()
         for stream in Stream:
             account = TrafficAccount.SYNC if stream in HISTORY_STREAMS else TrafficAccount.RESYNC
             resolver = Resolver(outbox, transport, account, Peer, local.timing, self._count_reserved_bytes)
+            resolver.reply_order = reply_order
             self._channels[stream] = Channel(resolver, stream)
         self._channels[Stream.STATE].decompress_blob = FounderDictionary(local.rules.genesis).decompress_chunk
         tip_epoch = local.state.epoch if has_weights else -1
