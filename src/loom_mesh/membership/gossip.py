@@ -41,7 +41,7 @@ from loom_mesh.membership.pool import (
     measure_coverage,
     sort_by_priority,
 )
-from loom_mesh.membership.routine_rate import RoutineRate, is_routine
+from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weight
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
@@ -291,7 +291,7 @@ class OperationGossip:
         byte_count, state = len(msgspec.msgpack.encode(operation)), self._get_pending_state()
         for quota, _ in self._list_quotas(isinstance(operation, RemovalOperation), is_climbing):
             quota.add_bytes(_classify_operation(state, operation), byte_count)
-        self._routine_bytes += byte_count * is_routine(state, operation)
+        self._routine_bytes += round(byte_count * compute_routine_weight(state, operation))
 
     def _record_duplicate(self, item: _Forwarded, sender: int | None) -> None:
         """A hostile source could pass an operation only downward, so that its author's own copy would not climb."""

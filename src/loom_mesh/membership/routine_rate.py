@@ -8,6 +8,7 @@ from loom_mesh.chain.records import LateProof, Operation, Presence
 from loom_mesh.chain.state import ChainState
 
 TARGET_SHARE = 0.3  # Of a body, per epoch.
+READINESS_SHARE = 0.7  # The target for declarations of readiness, which are rare and delay an upgrade or an adoption.
 # Bounds on the expected senders per epoch if every node has such an operation. The upper one is three bodies.
 MIN_SENDER_COUNT, BODY_BYTES_PER_SENDER = 4, 22
 MAX_GROWTH, CONGESTION_FACTOR = 1.5, 0.5
@@ -23,6 +24,15 @@ def is_routine(state: ChainState, operation: Operation) -> bool:
         operation.nonce in (b"", account.nonce) and operation.profile.reachability == account.profile.reachability
     )
     return is_same_node and operation.profile != account.profile
+
+
+def compute_routine_weight(state: ChainState, operation: Operation) -> float:
+    """Return the factor with which the bytes of `operation` count against `TARGET_SHARE`."""
+    if isinstance(operation, Presence) and is_routine(state, operation):
+        new, old = operation.profile, state.accounts[operation.node_id].profile
+        if new.protocol_version not in (0, old.protocol_version) or new.prepared_epoch not in (0, old.prepared_epoch):
+            return TARGET_SHARE / READINESS_SHARE
+    return is_routine(state, operation)
 
 
 class RoutineRate:
