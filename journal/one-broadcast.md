@@ -49,6 +49,20 @@ At 64 nodes, with all attackers running `eclipse` or `announce_falsely`, certifi
 | Requesting every announced operation | In a storm of joins, a relay requested up to 15 per epoch (S) | Three beyond the quota |
 | Quotas renew with every block | After default blocks, the whole backlog spread again in each epoch, 4 to 14 kB per relay, and helped to fail the next (R) | The backlog keeps its quota |
 
+## Readiness
+
+The authors' rate limit also slowed the declarations for which an upgrade or an adoption waits. They now count as 3/7 of their bytes. All of 192 nodes
+became ready in one epoch (S, seed 2, one run each):
+
+| Share of a body | Epochs and seconds until 85% are final | Windows above the cap |
+|---|---|---|
+| Submissions to leaders, before this mechanism | 15, 254 | 2 |
+| 30% | Stopped at 71% after 14 epochs, at about 5 per epoch | 1 |
+| 70%, chosen | 16, 228 | 0 |
+| 100% | 16, 237 | 0 |
+
+A body holds about 15 declarations. The first senders are three bodies' worth, so all variants fill the first six bodies.
+
 ## Not built
 
 - **Delta parts on this tree.** Only a fifth of the nodes relay in it, to four to six children. A delta of 6 kB would cost each 24 to 36 kB and 12 to 18 s of the planned uplink (C).

@@ -10,7 +10,7 @@ from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import GUARANTEED_SHARE, TOTAL_QUOTA, OperationGossip
-from loom_mesh.membership.routine_rate import TARGET_SHARE, RoutineRate
+from loom_mesh.membership.routine_rate import READINESS_SHARE, TARGET_SHARE, RoutineRate, compute_routine_weight
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -133,6 +133,18 @@ def test_backlog_is_not_spread_again_while_default_blocks_take_none_of_it(monkey
     assert sent_bytes.total() < 1.5 * 16 * 16 * len(msgspec.msgpack.encode(create_presence(simulation, 0)))
     assert simulation.run_to_epoch(18)
     assert all(account.profile.prepared_epoch == 7 for account in simulation.monitor.latest_state.accounts)
+
+
+def test_only_a_declaration_of_readiness_gets_the_larger_share():
+    simulation = start_mesh()
+    state = simulation.monitor.latest_state
+    for changes, share in [
+        ({"prepared_epoch": 7}, READINESS_SHARE),
+        ({"protocol_version": 99}, READINESS_SHARE),
+        ({"tokens_per_second": 12345}, TARGET_SHARE),
+    ]:
+        presence = replace(create_presence(simulation, 0), profile=replace(state.accounts[0].profile, **changes))
+        assert TARGET_SHARE / compute_routine_weight(state, presence) == pytest.approx(share)
 
 
 @pytest.mark.parametrize(("node_count", "body_bytes"), [(512, 1400), (4000, 2900)])
