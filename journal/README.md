@@ -39,6 +39,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One result for every input](defined-results.md)
 - [CPU kernels](cpu-kernels.md) †
 - [Exact training on a GPU](gpu-kernels.md) †
+- [The 1.3B model on a home machine](gpu-memory.md)
 - [An epoch at 1.3B](gpu-epoch.md) †
 - [The model-size series](gpu-series.md) †
 

@@ -74,9 +74,10 @@ def test_task_has_whole_sequences_within_the_limits_of_the_chain(run_loom, seque
 
 def test_memory_estimate_covers_the_measured_peak_at_the_largest_preset():
     config = RunConfig(model=MODEL_PRESETS["1.3b"], training=TrainingConfig(sequence_count=5))
-    needs = estimate_memory_needs(config, EpochSettings(64, 14, *split_payload(5_000_000, 64, 14, 2), 5))
-    assert 10e9 <= needs.gpu_node_host_bytes < 13e9
-    assert 9e9 <= needs.gpu_bytes < 10e9
+    needs = estimate_memory_needs(config, EpochSettings(64, 14, *split_payload(20_000_000, 64, 14, 2), 5))
+    host_bytes = 11.24e9 + 1e9  # By benchmarks/gpu_mock.py, whose runtime is smaller than CUDA's.
+    assert host_bytes <= needs.gpu_node_host_bytes < 1.1 * host_bytes
+    assert 8.58e9 <= needs.gpu_bytes < 10e9
 
 
 def test_join_time_is_bounded_by_the_downlink(run_loom):
