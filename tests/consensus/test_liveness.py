@@ -1,12 +1,11 @@
-import math
 
 import pytest
+from msgspec.structs import replace
 
-from loom_mesh.chain import planner
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.campaign import run_seed
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
-from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.random_scenarios import SCENARIO_FAMILIES, create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 FAILING_VIEW_SEEDS = [("staggered", 19), ("outage", 15), ("outage", 22), ("outage", 23)]
@@ -93,7 +92,9 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
 def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, family, seed):
     """It was the default of release 0.2.0, and `payload_bytes` still allows it."""
-    monkeypatch.setattr(planner, "MAX_PAYLOAD_CAP_SHARE", math.inf)
+    config = SCENARIO_FAMILIES[family](seed)
+    run = replace(config.run, mesh=replace(config.run.mesh, payload_bytes=11_911))
+    monkeypatch.setitem(SCENARIO_FAMILIES, family, lambda _: replace(config, run=run))
     assert run_seed(family, seed).violations == []
 
 
