@@ -72,10 +72,12 @@ def test_missed_epochs_renew_the_allowance_no_faster_than_the_mesh_can_finalize_
     assert node.budget.get_limit_bytes() == LIMIT_BYTES
 
 
-@pytest.mark.parametrize(("sent_bytes", "is_renewed"), [(61_000, False), (LIMIT_BYTES, True)])
-def test_window_renews_during_the_views_of_a_quorum_only_if_it_refuses_their_votes(sent_bytes, is_renewed):
+@pytest.mark.parametrize("sent_bytes", [61_000, LIMIT_BYTES, 2 * LIMIT_BYTES])
+def test_full_window_accepts_the_votes_of_a_quorum_before_it_funds_downloads_again(sent_bytes):
     node = Node()
     node.budget.set_view_reserve(28_000)
     node.counters.sent_bytes = sent_bytes
-    node.advance_time(2 * node.progress.pause_seconds, has_quorum=True)
-    assert node.budget.is_extended() == is_renewed
+    node.advance_time(3 * 42, has_quorum=True)
+    assert node.budget.try_spend(TrafficAccount.CONSENSUS, 5000) and not node.budget.is_extended()
+    node.advance_time(42, has_quorum=True)
+    assert node.budget.try_spend(TrafficAccount.RESYNC, 5000)

@@ -75,8 +75,10 @@ class TrafficBudget:
         self._usual_samples = deque([int(USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         self.window_index = self.epoch = 0
-        self._is_recovering = False  # The previous window has exceeded the cap.
-        self.on_allowance: Callable[[], None] = lambda: None  # Called after each start and renewal of a window.
+        self._is_recovering = (
+            False  # No vote is refused, because the previous window has exceeded the cap or views fail.
+        )
+        self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
 
     def start_window(self, epoch: int = 0) -> None:
@@ -93,6 +95,11 @@ class TrafficBudget:
         used_bytes = self._count_sent_bytes() + self._count_inbound_bytes()
         self._window_limit_bytes = max(self._window_limit_bytes, used_bytes) + int(RENEWAL_SHARE * self._limit_bytes)
         self.on_allowance()
+
+    def accept_all_votes(self) -> None:
+        if not self._is_recovering:
+            self._is_recovering = True
+            self.on_allowance()
 
     def is_extended(self) -> bool:
         return self._window_limit_bytes > self._limit_bytes

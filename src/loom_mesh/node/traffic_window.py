@@ -6,6 +6,8 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
 from loom_mesh.overlay.progress import Progress, ProgressMonitor
 
+QUORUM_WAIT_PERIODS = 4
+
 
 class TrafficWindow:
     def __init__(
@@ -25,7 +27,8 @@ class TrafficWindow:
     def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int) -> None:
         """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote.
 
-        `has_quorum`: the views of a new round are still running, so only a node that refuses their votes renews.
+        `has_quorum`: the views of a new round are still running, so P5 allows no renewal. Their votes are
+        accepted first. A renewal still follows, since the views may fail for lack of a block's data.
         """
         budget, now, epoch_seconds = self._budget, self._clock.time(), self._progress.timing.epoch_seconds
         closed_account = budget.find_closed_account() or TrafficAccount.EXCHANGE
@@ -37,10 +40,12 @@ class TrafficWindow:
         while self._missed_epoch_count < missed_epoch_count:
             self._missed_epoch_count += 1
             budget.renew_window()
-        if has_quorum and closed_account > TrafficAccount.CONSENSUS:
-            self._wait_time = math.inf
-        elif is_stalled and (is_full or self._progress.get_state() is Progress.PAUSED):
+        is_paused = self._progress.get_state() is Progress.PAUSED
+        if is_stalled and (is_full or (is_paused and not has_quorum)):
             self._wait_time = min(self._wait_time, now)  # The default block may still end the epoch within the cap.
-        if now >= self._wait_time + (self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)):
-            self._wait_time = now if self._progress.get_state() is Progress.PAUSED else math.inf
+        period_seconds = self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)
+        if now >= self._wait_time + period_seconds * (QUORUM_WAIT_PERIODS if has_quorum else 1):
+            self._wait_time = now if is_paused else math.inf
             budget.renew_window()
+        elif now >= self._wait_time + period_seconds:
+            budget.accept_all_votes()
