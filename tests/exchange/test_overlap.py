@@ -9,6 +9,7 @@ import pytest
 
 from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.exchange.attestation import RoleVoter
 from loom_mesh.exchange.channel import Channel, is_output_stream
 from loom_mesh.network.chunks import Chunk
@@ -76,6 +77,7 @@ def test_sketches_leave_during_the_last_vote_phase_two_epochs_earlier():
     for time, host_index, name, fields in simulation.monitor.records.events:
         times[name, fields.get("epoch")][host_index] = time
     for epoch, host_index in itertools.product(range(8, 14), range(16)):
+        assert len(times["locked", epoch - 2]) >= compute_quorum(16)  # The others learn only of the commit.
         assert times["locked", epoch - 2].get(host_index, 0) <= times["released", epoch][host_index]
         assert times["finalized", epoch - 3][host_index] <= times["released", epoch][host_index]
     pairs = itertools.product(range(8, 14), range(16))
