@@ -41,6 +41,20 @@ def test_interfaces_credit_valid_late_proofs_once(create_stored_chain, start_api
         assert [row.split(",")[3] for row in capsys.readouterr().out.splitlines()[1:]] == ["2", "0", "0", "0"]
 
 
+def test_credits_warns_until_the_source_has_the_proof_of_each_member(create_stored_chain, capsys, monkeypatch):
+    chain, _ = finish_chain(create_stored_chain, monkeypatch)
+    state, proofs = chain.archive.rules.apply_late_proofs(chain.tip.state, ())[0], []
+    for node_id, key in enumerate(chain.keys[:4]):
+        assert main(["credits", str(chain.directory.path)]) == 0
+        assert f"{4 - node_id} of the last members have tasks without a proof" in capsys.readouterr().err
+        group = state.assignments[0].find_group(node_id)
+        results = {chain.genesis.run_id: {2: TaskResult(group, chain.updates[2][group].change_hash)}}
+        proofs += iterate_late_proofs(state, key.public_key, results)
+        chain.archive.write_values({LATE_PROOFS_KEY: proofs})
+    assert main(["credits", str(chain.directory.path)]) == 0
+    assert "may still rise" not in capsys.readouterr().err
+
+
 def test_requests_verify_late_proofs_only_once_they_change(create_stored_chain, start_api, monkeypatch):
     chain, proof = finish_chain(create_stored_chain, monkeypatch)
     url, verify_signature = start_api(chain), Mock(wraps=result_proofs.verify_update_signature)

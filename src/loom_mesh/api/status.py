@@ -120,7 +120,7 @@ def describe_activity(status: NodeStatus) -> str:
             eta = "" if status.sync_eta_seconds is None else f", about {status.sync_eta_seconds:,.0f} s left"
             return f"syncing to epoch {status.sync_target_epoch}{eta}"
     if not status.has_task:
-        return "only voting, because the run is paused or settles its last credit"
+        return "only voting, because the run is starting, is paused or settles its last credit"
     if status.group is None:
         return "waiting for a group; it votes meanwhile, but earns no credit"
     if status.idle_epoch_count > MAX_IDLE_EPOCH_COUNT:

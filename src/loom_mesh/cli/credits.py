@@ -8,6 +8,7 @@ from typing import NamedTuple
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.run_readers import verify_block_hash
 from loom_mesh.chain.accounts import list_all_accounts
+from loom_mesh.chain.open_credit import count_registered_owners
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.csv_output import print_csv
 from loom_mesh.cli.formatting import print_warning
@@ -30,6 +31,7 @@ class _CreditRange(NamedTuple):
     accounts: list[CreditView]
     earlier_accounts: list[CreditView]  # Before the first epoch.
     admission_ids: dict[str, str]  # By key hash. Only for labels, and empty in a run of an earlier release.
+    unproved_count: int  # Of the last members of a finished run, those with tasks that the source has no proof of.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -56,6 +58,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     ):
         raise ValueError(f"--key {arguments.key[:8].hex()}... has no account at {last_epoch=}")
     print(f"Credit at epoch {last_epoch}, hash {credit.last_hash.hex()}", file=sys.stderr)
+    if credit.unproved_count:
+        print_warning(
+            f"the totals may still rise: {credit.unproved_count} of the last members have tasks without a proof in "
+            "this source; a member that has computed them sends its proof after the end, while both nodes run"
+        )
     labels = _match_labels(credit, records) if arguments.labels else {}
     rows = []
     for account in accounts:
@@ -86,9 +93,11 @@ def _read_credit(arguments: argparse.Namespace) -> _CreditRange:
             all_accounts = list_all_accounts(reader.verify_state(last_epoch))
             admission_ids = {account.key_hash.hex(): account.admission_id.hex() for account in all_accounts}
         earlier_accounts = reader.verify_credits(first_epoch - 1, has_late_proofs=False) if first_epoch else []
-        return _CreditRange(
-            reader.header.run_id.hex(), last_epoch, last_hash, accounts, earlier_accounts, admission_ids
-        )
+        run_id, unproved_count = reader.header.run_id.hex(), 0
+        if isinstance(reader, LiveReader) and (state := reader.verify_state(last_epoch)).is_finished:
+            state = reader.add_late_credit(state)
+            unproved_count = count_registered_owners(state, state.open_tasks)
+        return _CreditRange(run_id, last_epoch, last_hash, accounts, earlier_accounts, admission_ids, unproved_count)
 
 
 def _find_successor_id(arguments: argparse.Namespace) -> str | None:
