@@ -61,7 +61,8 @@ The model had gained 11 s from reporting at the share. The product already repor
 - **Substitute relays** started after one stall, because no consensus message came from a public node. All nodes chose the same contact (86 kB).
   They now wait for a pause in which the transport hears no public node.
 - **A bare quorum of 48 with one of ten public nodes** stalled with the old tree too (3 of 3 seeds). Routes now prefer the signers of the latest certificate, and
-  all three finalize. Their epochs take up to 550 s, since the public node's window bounds them.
+  later rounds return to the tree if only one relay signs. That shortened the slowest epoch of seeds 1 and 4 from over 1,400 s to 450 and 120 s.
+  **It is still open:** certificates reach the voters only as fast as the public node's window renews, and seed 5 stalls.
 
 ## Not built
 

@@ -181,10 +181,10 @@ class Aggregation:
     def _schedule_acknowledgement(self, source: tuple[int, int, int]) -> None:
         """Each reply costs less than a third of the retry and the reply that it prevents."""
         delay = self._overdue_seconds + ACKNOWLEDGEMENT_SPREAD_SHARE * self._spread_seconds
-        if self.tree.has_only_relays:
+        if self.tree.starts_with_relays:
             overdue_time = self._start_time + self._spread_seconds + FLAT_ACKNOWLEDGEMENT_DELAY * self._overdue_seconds
             delay = max(self._overdue_seconds / 2, overdue_time - self._outbox.time())
-        if self._is_persistent or not self.tree.has_only_relays:
+        if self._is_persistent or not self.tree.starts_with_relays:
             self._timers.schedule(source, delay, functools.partial(self._acknowledge_unless_abandoned, source))
 
     def _acknowledge_unless_abandoned(self, source: tuple[int, int, int]) -> None:
@@ -289,7 +289,7 @@ class Aggregation:
 
     def _start_retries(self, sender: ContributionSender, parent: VoteRange, is_vote: bool) -> None:
         if self._has_retries:
-            retry_count = None if self._is_persistent else int(is_vote and self.tree.has_only_relays)
+            retry_count = None if self._is_persistent else int(is_vote and self.tree.starts_with_relays)
             sender.start_retries(itertools.islice(self._iterate_retry_delays(parent), retry_count))
 
     def _iterate_retry_delays(self, parent: VoteRange) -> Iterator[float]:

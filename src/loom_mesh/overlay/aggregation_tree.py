@@ -20,10 +20,10 @@ class AggregationTree:
     def __init__(self, tree: VoteTree, relays: Sequence[int], topic: Topic) -> None:
         """A flat tree has only relays, of which the topics of an epoch take consecutive ones.
 
-        Views after that of the default block also use only relays: their number has no bound, and a stall closes the
+        Views after that of the default block also start with relays: their number has no bound, and a stall closes the
         paths between NATs.
         """
-        self.has_only_relays = tree.is_flat or topic.index > VIEWS_PER_ROUND
+        self.starts_with_relays = tree.is_flat or topic.index > VIEWS_PER_ROUND
         self.vote_tree, self.topic, self._relays, self._first_position = tree, topic, relays, 0
         self.set_index = get_set_index(topic)
         self._candidates: dict[VoteRange, list[int]] = {}
@@ -32,7 +32,7 @@ class AggregationTree:
             self._stride += 1
         if tree.is_flat:
             self._first_position = min(len(relays), CELL_COPY_COUNT) * _PHASES.get(topic.kind, len(_PHASES))
-        if self.has_only_relays and topic.index:  # Adjacent silent relays must not fail several views.
+        if self.starts_with_relays and topic.index:  # Adjacent silent relays must not fail several views.
             self._relays = shuffle_nodes(relays, topic.index, relays[:MAX_RELAY_COUNT])
 
     def find_parent(self, level: int, index: int) -> VoteRange | None:
@@ -51,8 +51,9 @@ class AggregationTree:
             relays = [
                 self._relays[(first + step * self._stride) % count] for step in range(min(count, MAX_RELAY_COUNT))
             ]
-            aggregators = () if self.has_only_relays else vote_range.order_aggregators(self.set_index)
-            self._candidates[vote_range] = list(dict.fromkeys((*aggregators, *relays)))
+            aggregators = vote_range.order_aggregators(self.set_index)
+            nodes = relays + aggregators if self.starts_with_relays else aggregators + relays
+            self._candidates[vote_range] = list(dict.fromkeys(nodes))
         return self._candidates[vote_range]
 
     def count_max_copies(self) -> int:

@@ -43,7 +43,7 @@ class RouteSelector:
 
     def select_route(self, tree: AggregationTree, parent: VoteRange, signers: Sequence[int]) -> Route:
         """Return where this node sends a contribution of `signers` to `parent`."""
-        if tree.has_only_relays:
+        if tree.starts_with_relays:
             return self._select_relay_route(tree, parent)
         candidates, fixed_count = tree.list_candidates(parent), len(parent.aggregators)
         miss_count = self._count_misses(parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
@@ -80,6 +80,9 @@ class RouteSelector:
         candidates, view = tree.list_candidates(parent), tree.topic.index
         sorted_count = len(candidates) if view >= VIEWS_PER_ROUND else USUAL_AGGREGATOR_COUNT
         suspects = self._select_suspects(candidates[:sorted_count], view)
+        if len(set(candidates).difference(parent.aggregators, suspects)) < CELL_COPY_COUNT:
+            # The window of the only running relay would bound every phase.
+            candidates = list(dict.fromkeys(parent.order_aggregators(tree.set_index) + candidates))
         candidates = sorted(candidates[:sorted_count], key=suspects.__contains__) + candidates[sorted_count:]
         is_redundant = self._is_late() and not view
         if tree.topic.kind == Kind.HEARTBEAT:  # Near a bare quorum, lost heartbeats would prevent every eviction.
