@@ -220,3 +220,16 @@ def test_random_steering_churn_and_migrations_follow_the_model(create_chain, see
                 chain.keys.append(key)
             model.append_block(chain, operations)
         model.compare_state(chain)
+
+
+def test_payload_that_no_longer_fits_becomes_an_upper_bound(create_chain):
+    chain = create_chain()
+    inheritance = inherit_current_run(chain.genesis, chain.state)
+    payload_bytes = chain.genesis.plan.traffic_cap_bytes
+    config = replace(inheritance.config, mesh=replace(inheritance.config.mesh, payload_bytes=payload_bytes))
+    inheritance, members = inheritance._replace(config=config), chain.genesis.members
+    genesis = derive_successor(inheritance, members, scheme=chain.scheme)
+    assert (genesis.config.mesh.payload_bytes, genesis.config.mesh.max_payload_bytes) == (None, payload_bytes)
+    assert genesis.plan.windows.find_fullest().total_bytes <= genesis.plan.usable_traffic_bytes
+    with pytest.raises(ValueError, match=r"raise mesh\.traffic_fraction"):
+        derive_successor(inheritance, members, keeps_group_count=True, scheme=chain.scheme)
