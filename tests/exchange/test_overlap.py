@@ -56,7 +56,7 @@ def test_group_that_stops_attesting_costs_less_than_one_epoch_at_a_time(monkeypa
     assert {tuple(list_merged_groups(manifest)) for manifest in manifests} == {tuple(range(group))}
     periods = list_periods(simulation, range(10, 21))
     assert max(periods) < 2 * TASK_SECONDS
-    assert statistics.median(periods) < 1.25 * TASK_SECONDS
+    assert statistics.fmean(periods) < 1.25 * TASK_SECONDS
 
 
 @pytest.mark.slow
