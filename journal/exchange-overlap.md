@@ -47,6 +47,14 @@ measured task, not a typical one.
 credit reaches none in time. Only the release rule bounds its inbound bytes. With the release at the complete delta, the sixth window of 512 nodes
 held 25 kB of inbound parts, and two nodes used 82 and 86 kB.
 
+**The task duration must be able to fall.** Groups that finish early measure the whole epoch as network time, so each late group raised the
+duration for good: on 512 real processes, epochs grew from 12 to 18 s within 150. A declaration is now at most 1.15 times the vote phases plus
+the link roofline, or 0.8 of the measurement if that is more. At 256 nodes, epochs were back at 11 s within 15 epochs of a reset; that
+simulation has no finished control.
+
+With all changes except that one and a slower start, 512 nodes in 16 groups (seed 4, epochs 10 to 20) took 12.9 s per epoch, at most 14, and merged
+3,015 tokens/s. With all, 64 nodes (seed 2, epochs 14 to 80) took 8.7 s, at most 11, and merged 723 tokens/s. Neither span had a failed view.
+
 ## What failed
 
 | Option | Result |
@@ -58,6 +66,7 @@ held 25 kB of inbound parts, and two nodes used 82 and 86 kB.
 | Three slices instead of five (256) | 11.5 kB per node instead of 13.1, but the same epoch, a slower delta and fuller windows at mergers |
 | Returning to the scheduled parent after a refused lease, without memory | The child adopted the same full holder in every epoch |
 | Penalties for queries that precede their chunk | Nodes kept replacing healthy backups, and so opened paths |
+| No parts of later epochs once a view has failed (256 in 16 groups, one failed view) | The same fullest windows and epochs |
 
 Rejected by calculation:
 

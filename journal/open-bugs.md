@@ -23,6 +23,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py`, `testbed/simulator/test_timeline.py` | [Is open](bugs/cap-campaign.md) |
+| A merger that is paused for three epochs exceeds the cap | `exchange/test_overlap.py` | [Was not tried](bugs/paused-node-receives-pushes.md) |
 | A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](bugs/starved-downloads.md) |
 
 Of 96 new campaign seeds of protocol 2, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.

@@ -128,3 +128,30 @@ def test_planned_part_size_bounds_every_part_in_its_message(monkeypatch, mesh_se
     monkeypatch.setattr(Channel, "publish_chunk", record_chunk)
     run_simulation(create_small_config(mesh_settings, node_count=16, epoch_count=3))
     assert min(spare_bytes) >= 0
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/paused-node-receives-pushes.md")
+def test_merger_that_is_paused_for_three_epochs_keeps_the_cap():
+    """The pause ends just before the node is three blocks behind, so its window spans four epochs."""
+    mesh_settings = ONE_ROUND | {"group_count": 12, "max_hostile_fraction": 0.02, "payload_bytes": 8000}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=36))
+    records = simulation.monitor.records
+
+    def run_until_ready(epoch):
+        def is_ready(event):
+            return event.name == "delta_ready" and event.fields["epoch"] == epoch
+
+        simulation.run_to_epoch(epoch - 1)
+        simulation.run_until(lambda: sum(map(is_ready, records.events)) >= 18)
+
+    run_until_ready(9)
+    assignment = simulation.monitor.latest_state.assignments[-1]
+    hosts = [simulation.hosts[assignment.era.groups[group][0]] for group in assignment.mergers]
+    for host in hosts:
+        simulation.set_paused(host, True)
+    run_until_ready(12)
+    for host in hosts:
+        simulation.set_paused(host, False)
+    simulation.run_to_epoch(14)
+    assert records.violations == []

@@ -1,0 +1,12 @@
+# A paused merger exceeds the cap
+
+**Found by** the simulator, with a leader paused for 40 s among 256 nodes: 97 kB in one window. With 36 nodes and 8 kB, the overlay before
+the changes of [exchange-overlap.md](../exchange-overlap.md) used 92 kB, and the one after them 93 kB.
+
+**Cause.** Parents keep pushing under their leases, and a paused process revokes no credit. If the node resumes at most two blocks behind, it
+finalizes the next block from its socket's buffer as if on time. That one window then holds the parts of up to four epochs.
+
+**Open.** No fix was tried. A parent cannot tell a paused child from a healthy one, which also sends nothing on that edge. A grant per epoch would
+cost a merger about 1 kB.
+
+**Test.** `test_merger_that_is_paused_for_three_epochs_keeps_the_cap` in `tests/exchange/test_overlap.py` is an expected failure.
