@@ -97,13 +97,13 @@ def test_many_groups_credit_every_update_once_with_few_receipts_per_block(create
     chain = create_chain(
         64, group_count=16, max_hostile_fraction=0.0, era_epochs=20, final_epoch=50, traffic_fraction=1.0
     )
-    receipt_counts = []
+    receipt_counts, start_epoch = [], sum(not assignment.has_task for assignment in chain.state.assignments)
     while not (state := chain.state).is_finished:
         due = [period for period in state.credit_periods if period.claim_epoch == state.epoch]
         if any(period.claim_epoch >= state.epoch for period in state.credit_periods):  # Later blocks await audits.
             receipt_counts.append(len(due))
         receipts = [create_receipt(chain, period, 0b1111) for period in due]
-        view = VIEWS_PER_ROUND * (state.epoch % 7 == 3)
+        view = VIEWS_PER_ROUND * ((state.epoch - start_epoch) % 7 == 3)  # The last task is merged.
         chain.append_block(*receipts, view=view, is_empty=view > 0 or not state.assignments[0].has_task)
     assert set(state.credits) == {50}
     assert (sorted(receipt_counts)[len(receipt_counts) // 2], max(receipt_counts)) == (2, 4)

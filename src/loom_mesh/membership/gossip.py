@@ -39,6 +39,7 @@ from loom_mesh.membership.pool import (
     is_expiring,
     is_redundant_presence,
     measure_coverage,
+    needs_prompt_credit,
     sort_by_priority,
 )
 from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weight
@@ -326,7 +327,7 @@ class OperationGossip:
         ]
         if isinstance(operation, Presence):
             return any(isinstance(item, Presence) and item.node_id == operation.node_id for item in recent)
-        return any(
+        return not needs_prompt_credit(self._local.state) and any(
             MIN_RECEIPT_GAIN * measure_coverage(item) > measure_coverage(operation)
             for item in recent
             if get_subject(item) == subject

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import can_count_misses, find_cancelled_misses
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
+from loom_mesh.chain.credit import count_period_epochs
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Absence,
@@ -68,6 +69,11 @@ def is_expiring(state: ChainState, operation: Operation) -> bool:
     if not isinstance(operation, Join | Presence):
         return False
     return operation.epoch + count_valid_epochs(state, operation) < state.epoch + MIN_REMAINING_EPOCHS
+
+
+def needs_prompt_credit(state: ChainState) -> bool:
+    """The epochs of a mesh this small can be shorter than a receipt's way through the busy roots, so none may wait."""
+    return count_period_epochs(state.assignments[0]) == 1
 
 
 def merge_departures(
