@@ -5,6 +5,7 @@ import random
 import pytest
 
 from loom_mesh.chain.records import Equivocation, FalseResult
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.machine import Membership
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.messages import Contribution, decode_message
@@ -82,6 +83,11 @@ def test_mesh_survives_mutated_messages_of_a_node_that_it_neither_ignores_nor_ba
     monkeypatch.setattr(Membership, "select_body", select_body_without_evidence)
     simulation, hostile, mutated_types = create_fuzzed_mesh(monkeypatch, seed, "approve_every_update")
     assert simulation.run_to_epoch(24)
+    with monkeypatch.context() as patch:  # Only a view after the first has a Proposal.
+        patch.setattr(Consensus, "sign_template", lambda *_: None)
+        assert simulation.run_until(lambda: "Proposal" in mutated_types)
+    assert simulation.run_until(lambda: "BlockTemplate" in mutated_types)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
     assert all(hostile.index in block.state.registry for block in simulation.monitor.chain.values())
     assert not any(host.process.core.router.ignored_keys for host in simulation.hosts)
     assert {"BlockTemplate", "Certificate", "Claim", "Contribution", "Proposal", "OperationPush"} <= mutated_types

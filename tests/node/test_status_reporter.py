@@ -262,7 +262,7 @@ def test_restarted_node_does_not_deny_a_task_that_it_computed():
     simulation.restart_process(host, "intact")
     core = host.process.core
     epoch = max(core.membership._log.results)
-    core.services.trainer.start_next_task = core.membership._send_claims = lambda: None
+    core.services.trainer.start_next_task = core.membership.send_claims = lambda: None
     assert simulation.run_until(lambda: epoch in core.get_status().credit_refusals)
     assert "did not run" not in core.get_status().credit_refusals[epoch]
 
@@ -281,7 +281,7 @@ def test_node_does_not_deny_a_task_whose_result_was_lost():
     simulation = create_simulation()
     host = simulation.hosts[0]
     assert simulation.run_to_epoch(10)
-    host.process.core.membership._send_claims = lambda: None
+    host.process.core.membership.send_claims = lambda: None
     assert simulation.run_to_epoch(14)
     epoch = 13
     assert epoch in host.process.core.membership._log.results
@@ -296,7 +296,13 @@ def test_newcomer_in_a_paused_mesh_is_not_told_that_it_lost_a_vote_log():
     simulation.advance_time(60.1)
     core = simulation.hosts[-1].process.core
     core.membership.submit_registration = lambda state, nonce: None  # Its Join could be final before it has caught up.
-    assert simulation.run_until(lambda: core.get_status().phase == "registering")
+
+    def holds_last_block():
+        """Early in a pause, peers send no delta to an unregistered node. Without a lock, no further block is final."""
+        locks = (event for event in simulation.monitor.records.events if event.name == "locked")
+        return all(event.fields["epoch"] <= core.ledger.tip_epoch for event in locks)
+
+    assert simulation.run_until(lambda: core.get_status().phase == "registering" and holds_last_block())
     core.services.votes._log = None  # As after `loom node --invitation`, which creates a key and no log.
     for host in simulation.hosts[:3]:
         simulation.stop_process(host)

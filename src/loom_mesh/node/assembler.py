@@ -249,7 +249,8 @@ class BlockAssembler:
         plan = self._local.plan
         body = self._bodies.find_body(block.body_digest)
         if body is None:
-            encoded = target.is_certified and self._get_blob(block.body_digest, plan.body_bytes, target.may_fetch)
+            may_fetch = target.may_fetch or not self._bodies.has_outline(block.body_digest)  # Nothing else supplies it.
+            encoded = target.is_certified and self._get_blob(block.body_digest, plan.body_bytes, may_fetch)
             body = msgspec.msgpack.decode(encoded, type=Body) if encoded else None
         manifest = self._collect_slices(named or {})
         if manifest is None or hash_manifest(manifest) != block.manifest_digest:

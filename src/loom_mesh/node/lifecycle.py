@@ -83,6 +83,7 @@ class Lifecycle:
         self._registrar.submit_registration(self._services.ledger.state)
         self._signing.handle_confirmed_ledger()
         self._services.trainer.start_next_task()
+        self._services.membership.send_claims()  # A node that was not caught up at its latest block has sent none.
         if effect.is_paused:
             self._services.exchange.handle_pause()
 

@@ -87,6 +87,9 @@ class BodyTransfer:
     def find_body(self, digest: bytes) -> Body | None:
         return next((item.body for item in self._list_complete_bodies(digest)), None) if digest else ()
 
+    def has_outline(self, digest: bytes) -> bool:
+        return any(item.digest == digest for item in self._bodies.values())
+
     def get_outline(self, digest: bytes) -> Outline:
         """Return an empty one for a body that this node lacks. Its block is then locked, and can be downloaded."""
         return next((item.outline for item in self._list_complete_bodies(digest)), ())
