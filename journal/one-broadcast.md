@@ -42,7 +42,7 @@ At 64 nodes, with all attackers running `eclipse` or `announce_falsely`, certifi
 | A leader names every operation that it holds | Voters had to request young ones. Full bodies completed 2 to 4 s after their template at 24 nodes (S) | It waits for up to half an epoch |
 | All operations below the priority of votes | Attendances waited over an epoch at the roots of 16 nodes (S) | The quorum's operations have the votes' priority |
 | A receipt for every late claim | 110 to 131 receipts in 30 epochs at 64 nodes, where 23 would do (S). Leaders used to discard most | Further receipts wait three epochs: 68 to 91 with a wait of two |
-| Receipts only on the tree, also in small meshes | At 16 nodes, one waited up to 6 s at a root, longer than an epoch. Of the tasks that were due, 89 to 94% had credit at depth 1 (S, three seeds) | With credit periods of one epoch, receipts also go to two leaders, and further ones do not wait: 100%, for up to 1.5 kB more in the worst window |
+| Receipts only on the tree, also in small meshes | At 16 nodes, one waited up to 6 s at a root, longer than an epoch. Of the tasks that were due, 89 to 94% had credit at depth 1 (S, three seeds) | With credit periods of one epoch, receipts also go to two leaders, and further ones do not wait: 100%, for up to 3.6 kB more in the worst window |
 | A certified block's body is downloaded only after the delta's transfer time | A node that had missed the outline waited 5 s for nothing, fell behind, and sent no claim until its next live block (S) | Without an outline it downloads the body at once, and it claims as soon as peers confirm its tip |
 | The first version of a report wins | An old attendance blocked each newer one | An operation that a leader would prefer passes too |
 | A source becomes the parent when it is asked | A false announcement, or a template from a nearby leader, displaced good parents | Only a delivered certificate counts |

@@ -15,4 +15,7 @@ announcements behind a queue of 1 s only postponed the eviction: it was still 26
 not the share. With four times the rate and payload, nodes with a tenth stay registered, and with sixteen times, so do those with a twentieth
 (one simulated run each). `tests/membership/test_slow_uplinks.py` has both cases.
 
+Under protocol 3, two nodes with a twentieth held the weights of epoch 1 at epoch 60, although they had been evicted and sent no votes: every entry and
+part of a catch-up costs a request. With a tenth, both were 5 to 8 epochs behind, and one had been evicted and had returned (one simulated run each).
+
 **Test.** `test_control_messages_build_no_long_queue_beyond_a_slow_uplink`.
