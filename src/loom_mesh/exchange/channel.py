@@ -35,7 +35,7 @@ TASK_SAMPLE_COUNT = 5
 MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
 MIN_WAIT_TASKS = 1.5  # For a group that still trains.
 PENDING_QUERY_COUNT = 2  # A holder keeps a query until it has the chunk.
-OVERDUE_EPOCH_FACTOR = 1.25
+OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long ones.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
