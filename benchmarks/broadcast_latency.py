@@ -23,7 +23,7 @@ from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 FIRST_EPOCH = 6
 LABELS = {
-    "operations": ("Operation", "BodyRequest", "Submission", "Chunk body"),
+    "operations": ("Operation", "BodyRequest"),
     "consensus": ("Certificate", "BlockTemplate", "Proposal", "Announcement", "Broadcast", "ViewStatus"),
 }
 

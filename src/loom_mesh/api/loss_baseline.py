@@ -10,7 +10,6 @@ import statistics
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.state import ChainState
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import LossQuery, LossReport
@@ -61,14 +60,6 @@ def read_baseline(archive: Archive) -> LossBaseline | None:
     predecessor = archive.rules.genesis.predecessor
     inherited = LossBaseline(0, predecessor.lowest_loss, 0) if predecessor and predecessor.lowest_loss else None
     return archive.read_value(BASELINE_KEY, LossBaseline) or inherited
-
-
-def find_lowest_loss(archive: Archive, state: ChainState) -> float | None:
-    """Return the lowest known loss of the weights that `state` continues."""
-    if (baseline := read_baseline(archive)) is None or baseline.adoption_epoch != state.controls.adoption_epoch:
-        return None
-    loss = baseline.combine_losses(state.epoch).lowest_loss
-    return loss if math.isfinite(loss) else None
 
 
 class LossSurvey:
