@@ -5,16 +5,29 @@ the product. **C**: calculated. Unless noted: 4,000 nodes on the stand-in, 400 a
 
 ## Problem
 
-No benchmark of the main job has kept the cap. At 4,000 nodes and 3 kB, an epoch took 44 s, the median node used 38% of the cap, and one
+No benchmark of the main job had kept the cap. At 4,000 nodes and 3 kB, an epoch took 44 s, the median node used 38% of the cap, and one
 failed view gave 236 overruns (S). A healthy leader used 100 kB: 32 for paths and 26 for submissions. Three rules sent many nodes to
 [one peer](bugs/hot-spots.md). With those patched, 8 kB still gave 542 overruns in three epochs, and then no block. Of 145 windows that
 ended 20 s after the mesh's, 126 exceeded the cap. So the causes are unbounded fan-in, new paths, failed views and lag, not message sizes.
 
-## Decision
+## What the product took
 
-Build the design of [experiments/overlay/](../experiments/overlay/README.md) with a payload of at most 6 kB, and keep today's drawn trees until it
-passes the halting tests. It needs 23 to 26 s per epoch, and 18.5 s only at 4 kB. An era change and several faults still finalize only by
-exceeding the cap.
+The [model](../experiments/overlay/README.md) needs 23 to 26 s per epoch at 6 kB, and 18.5 s at 4 kB. An era change and several faults finalize only by
+exceeding the cap. The product follows it in part; the linked entries have the product's own measurements.
+
+| In the model | In the product | Reason for the difference |
+|---|---|---|
+| One table of bytes by role, which the planner sums | [Adopted](exchange-planning.md), with a bound for the mean node and no edge allowances | Credit is not per edge |
+| Cumulative byte credit per edge | [Revocable credit per account](revocable-credit.md), on one counter. The cap is thus not kept by construction | First-contact allowances would cost an aggregator 38 kB (C), and one-way edges a grant per epoch |
+| A vote tree with punchable aggregators and standbys | [Adopted](vote-tree.md), with two alternating sets. Public nodes still aggregate in small meshes, long epochs and later rounds | One set carried all failed views, and a stall closes punched paths |
+| All edges are drawn per era | Vote and broadcast edges follow keys that change one account at a time. Only the exchange follows the era, which is [announced](scheduled-draws.md) | The model's era change broke the cap |
+| A late commit vote is the heartbeat | Heartbeats keep their own signature, on the tree's edges | The rollback check would take such a vote as proof of a restored disk |
+| Progress reports | Not built | The model gained nothing from them with 15% stopped |
+| Two leaders before the default block | Three | Two would lose the delta of 1.6% of the blocks instead of 0.2% (C) |
+| Single operations, which a block names in 6 bytes | [Adopted](one-broadcast.md) | |
+| A mesh of announcements, which also carries the delta | The tree of subscriptions; the delta keeps the exchange's trees | Announcements need three messages per hop, and the delta would cost each relay 24 to 36 kB (C) |
+| Input edges with credit, two epochs ahead | The exchange keeps its leases and repairs, [on open paths and with earlier sketches](exchange-overlap.md) | Credit is not per edge |
+| A template leaves after the parent's commit certificate | After the parent's lock, as in 0.3.0 | [The beacon permits that](frozen-draws.md) |
 
 ## Results (M)
 
@@ -39,13 +52,12 @@ one to a peer's first datagram below. The count of overruns grants no allowance 
 
 Every window kept the cap per renewal. But P5 renews only without a quorum, so **the bold rows and the bare quorums break it.**
 
-- **The era change is the largest open gap.** Seed 101 reached the new era, with epochs of up to 329 s. Paths cost 4.4 kB per window, and the
+- **The era change is the model's largest gap.** Seed 101 reached the new era, with epochs of up to 329 s. Paths cost 4.4 kB per window, and the
   epochs lengthen until the windows are full. At 512 nodes it works (seed 1: worst epoch 19 s, 72 kB). Not tried: 32 epochs of opening, keeping
   the outer neighbors and the upper trees across eras, and a smaller payload meanwhile.
 - With 20% stopped at once, and after two locks, the epoch ends only after the first renewal. On the tuning seed, draining attackers
   with two equivocating leaders also needed one. Later epochs' data has by then taken all but the reserve.
-- The table admits 8.9 kB, but it guarantees only half of the uploads and of the catch-up. **The planner also needs a bound for the mean node.**
-  Until then, use 6 kB or less at 4,000 nodes.
+- The table admits 8.9 kB, but it guarantees only half of the uploads and of the catch-up. So a planner also needs a bound for the mean node.
 - Up to 13 running nodes ended more than two epochs behind.
 
 ## The period
@@ -70,7 +82,7 @@ may be noise. The roofline is the time that the mean uplink needs for the bytes 
 On seed 201 (25.9 s), operations of 40 B/s gave 21.5 s, a whole proposal 23.7 s, and no newcomers 25.5 s. Without newcomers, 8 kB still
 exceeded the cap.
 
-So the pushes and the pause gain nothing measurable at 6 kB; build them last, if at all. With 15% stopped, progress reports gained nothing either
+So the pushes and the pause gain nothing measurable at 6 kB. With 15% stopped, progress reports gained nothing either
 (31.9 s without, 34.2 with), and all escalation 4.6 s. A bare quorum does not finalize without escalation.
 
 Consensus alone takes 17 s: 3 to 4 until the leader holds the parent's certificate, 3 for its template, and 4 for the prepare certificate,
@@ -82,12 +94,12 @@ only once the relays have new windows. Hostile and stopped leaders are not in th
 - Operations of 80 B/s, and 20 B/s of receipts, fit a body of 2,900 bytes while epochs last under 25 s. That allows 240 bytes per replaced
   node, for its `Join` or `Presence` and the departure. Epochs of 40 s need 150 bytes (C). The 900 bytes for everything else allow
   one `FalseResult` per block; those averaged 1,305 bytes per block (S).
-- Nodes served newcomers about 160 of the 215 B/s, and far less after faults. For 600 newcomers an hour, that is 3.4 MB each, against today's
-  4.6 MB (C). Removing the state's 0.5 MB of derivable assignments is not enough: the snapshot must lose 0.7 MB too. With 4 kB, or at 512 nodes, over 210 B/s fit.
+- Nodes served newcomers about 160 of the 215 B/s, and far less after faults. For 600 newcomers an hour, that is 3.4 MB each, against
+  4.6 MB in 0.3.0 (C). Removing the state's 0.5 MB of derivable assignments is not enough: the snapshot must lose 0.7 MB too. With 4 kB, or at 512 nodes, over 210 B/s fit.
 
 ## Evictions (C)
 
-Per node and starting epoch, with 10% hostile; `python -m experiments.overlay.eviction`. Today's bound is about 1e-7.
+Per node and starting epoch, with 10% hostile; `python -m experiments.overlay.eviction`. The bound of 0.3.0 is about 1e-7.
 
 | Hostile share of the node's possible peers | Standbys only | With `Presence` | With witnesses, in long epochs |
 |---|---|---|---|
@@ -98,7 +110,7 @@ Fixed neighbors make the last cell too large. Before a witness reports, the susp
 contacted the witnesses. The bound assumes that attackers cannot choose the era's seed, and that honest peers run. In the model, running nodes
 missed up to 6 attendances in a row in runs of 7 epochs, and 7 in an era change. **These runs are too short to exclude 12.**
 
-## Options on today's overlay
+## Options on the overlay of 0.3.0
 
 Gains delete bytes from 24,353 windows, of which 250 exceed the cap (C). Experiments have 256 nodes, where the median public node has 24.1 kB (S).
 
@@ -112,7 +124,7 @@ Gains delete bytes from 24,353 windows, of which 250 exceed the cap (C). Experim
 | No keepalives | 1.9 | 178 | At 100 s: 102 to 87 kB, and 96 to 93 |
 | No queries | 2.6 | 184 | One per round: 23.5 kB |
 | Base confirmations on votes | 0.5 | 226 | Small |
-| Heartbeats on votes | 0.4 | 230 | Taken; none at all gives 21.4 kB |
+| Heartbeats on votes | 0.4 | 230 | Taken by the model only; none at all gives 21.4 kB |
 | Attestations and claims on votes | 0.1 | 244 | Rejected |
 | Delta-coded bitmaps | 0.1 | 247 | Rejected: 462 bytes, conditional entropy 443 |
 | Punchable aggregators | | | 22.1 kB; taken |
