@@ -1,5 +1,6 @@
 # Aggregation and broadcast on home links
 
+The [vote tree](vote-tree.md) and the [single broadcast](one-broadcast.md) have since replaced parts of this design.
 All figures are simulated, with one seed each. A fifth of the nodes is public. Attackers are a tenth of the registry, and
 all are public.
 

@@ -1,5 +1,6 @@
 # One traffic budget
 
+[Revocable credit](revocable-credit.md) has since replaced the quotas and throttles of this design.
 All figures are simulated, on the stand-in with its cap of 81 kB.
 
 ## Problem

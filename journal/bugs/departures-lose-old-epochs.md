@@ -6,7 +6,7 @@ left by SIGTERM at epoch 986, once three newcomers had registered. 539 entries w
 **Cause.** Only joins depended on custody. A departure took no notice of who held what, and the chain's `lacks_history` flag
 counts nodes, not segments, and leaves out the deltas.
 
-**Fix.** A leaver signs its departure, and exits, only after a handover (`sync/handover.py`). It names the epochs that it can serve,
+**Fix.** A leaver signs its departure, and exits, only after a handover (`sync/history/handover.py`). It names the epochs that it can serve,
 as ranges of entries and of deltas. Each peer reports those that it holds and fetches the others. An epoch is handed over once a
 majority of the remaining nodes, at most 22, has reported it. A leaver reports nothing, so two leavers never rely on each other, and
 a node that has reported hands over in turn. The rule is local, so it also protects a run on protocol 1.
