@@ -52,12 +52,29 @@ much of it the node's own uploads. The timeout and the default block then cost a
 | The counter left out a peer's bytes beyond its quota | An honest parent pushed more than that in operations. 512 real processes had windows of 81 to 84 kB, partly uncounted | Twice the quota for neighbors, and a flood begins at twice the quota |
 | Messages were charged only when queued | A slow uplink held 19 kB of uploads and operations while it refused votes | A full window drops that backlog |
 
+## Two collapses
+
+Two real runs of 512 processes fell into default blocks for good. Three forced default blocks reproduced that at 192 simulated nodes: four
+of the six later epochs took 166 to 223 s, with 431 overruns in all.
+
+| Cause | Fix |
+|---|---|
+| Uploads left room for the measured traffic of recent windows. Refused sketches caused repairs, which raised that measurement | No measurement limits uploads. Those of the next block have the level of downloads, and later ones a fixed share |
+| That level alone took the reserve, with parts of three epochs in one window | Pushes for later blocks lose their credit first, and all uploads count towards that share. The mesh then merged in the first epoch after the three, with 40 overruns |
+| Revoked votes went to standbys, which filled too. Without any refusal of `DECISION`, the three epochs took 193 s, against 215 | A window refuses no vote once it or its predecessor has exceeded the cap. This was not measured alone |
+| Senders checked credit only when they queued a message: 28 kB arrived after a revocation | A revocation drops the queued messages |
+
+The next real run had 225 epochs and three overruns of 82 to 83 kB, at mergers without a vote role, whose reserve was 15 to 20 kB. Every node
+now keeps the busiest role's, and stops 2 kB earlier. A lower level for later blocks' parts gained nothing (82 kB with either), since those
+parts then travel for the next block.
+
 ## What still exceeds the cap
 
 | Case | Arithmetic |
 |---|---|
 | An attacker that ignores revocations, but stays below a flood | `drain_servers` sent one node 40 to 90 bytes a second. Twice the quota allows each key 320, so one key fills the cap in 250 s. The receiver cannot prevent that |
 | Rounds that keep failing with a quorum | Each costs a public node on home links about 20 kB, and an aggregator 142 bytes per voter and view. Nothing bounds the rounds, and refusing them stalls the mesh |
+| Three views that fail after all their votes, from about 200 nodes | A role has 46 to 60 kB before them, and they cost 25 to 30. Five of 192 nodes exceeded the cap in the first such epoch, before the last changes of the levels. Separate roles for votes and parts would avoid it |
 | A pause that needs more than one allowance | P5 grants those renewals. `test_pause_of_ten_epochs_needs_no_more_than_one_allowance` asks for more than P5 |
 | A bare quorum | Every full node must go on, so all wait for the renewal: 129 kB in `mixed` 103 |
 | The first epoch of up to 64 public founders that start minutes apart | Each confirms checkpoint 0 with a third of the others, repeatedly: 30 kB of polls and 13 kB of handshakes before any view. That is avoidable, but not by credit |
