@@ -78,6 +78,7 @@ def test_full_window_accepts_the_votes_of_a_quorum_before_it_funds_downloads_aga
     node.budget.set_view_reserve(28_000)
     node.counters.sent_bytes = sent_bytes
     node.advance_time(3 * 42, has_quorum=True)
-    assert node.budget.try_spend(TrafficAccount.CONSENSUS, 5000) and not node.budget.is_extended()
+    assert node.budget.try_spend(TrafficAccount.CONSENSUS, 5000)
+    assert node.budget.get_limit_bytes() == LIMIT_BYTES
     node.advance_time(42, has_quorum=True)
     assert node.budget.try_spend(TrafficAccount.RESYNC, 5000)

@@ -102,7 +102,8 @@ class TrafficBudget:
             self.on_allowance()
 
     def is_extended(self) -> bool:
-        return self._window_limit_bytes > self._limit_bytes
+        """Return whether the window has outlasted any failed views, so that catch-up is no longer deferred."""
+        return self.has_failed_rounds or self._window_limit_bytes > self._limit_bytes
 
     def refill_upkeep(self) -> None:
         """Fund a few polls and paths beyond their levels. A node needs them to learn of the next block."""
@@ -191,6 +192,7 @@ class TrafficBudget:
         self._window_limit_bytes, self._requested_bytes, self._excluded_bytes = self._limit_bytes, 0, 0
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
         self.has_failed_view = False  # The window is then no sample of a usual one.
+        self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
         self.credit_bytes = 0  # What the known senders can still send before a revocation reaches them.
         self._upkeep_bytes = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()

@@ -41,6 +41,7 @@ class TrafficWindow:
             self._missed_epoch_count += 1
             budget.renew_window()
         is_paused = self._progress.get_state() is Progress.PAUSED
+        budget.has_failed_rounds |= is_paused and has_quorum
         if is_stalled and (is_full or (is_paused and not has_quorum)):
             self._wait_time = min(self._wait_time, now)  # The default block may still end the epoch within the cap.
         period_seconds = self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)
