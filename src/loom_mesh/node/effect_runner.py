@@ -7,7 +7,7 @@ import msgspec
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.consensus_accounts import find_charged_account
+from loom_mesh.node.consensus_accounts import ConsensusAccounts
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.node.message_router import MessageRouter
 from loom_mesh.node.services import Services
@@ -20,7 +20,7 @@ class EffectRunner:
     ) -> None:
         self._before_event = before_event
         self._environment, self._services, self._router = environment, services, router
-        self._outbox = services.outbox
+        self._outbox, self._accounts = services.outbox, ConsensusAccounts(services.consensus)
         self._data_errors: dict[int, str] = {}  # By the `id` of each job that finalization waits for.
 
     def get_data_error(self) -> str | None:
@@ -72,7 +72,7 @@ class EffectRunner:
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
         credit_account = self._router.get_account(effect.message)
-        account = find_charged_account(effect.message) or effect.account
+        account = self._accounts.find_charged_account(effect.message) or effect.account
         for receiver in effect.receivers:
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
             is_skipped = receiver == local.node_id or transport.is_throttled(peer.transport_key, credit_account)

@@ -46,7 +46,7 @@ from loom_mesh.network.messages import (
     UnloggedPollReply,
     ViewStatus,
 )
-from loom_mesh.node.consensus_accounts import get_certificate_account, get_proposal_account, get_vote_account
+from loom_mesh.node.consensus_accounts import ConsensusAccounts
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.message_router import MessageRouter, create_receiver
 from loom_mesh.node.sender_classes import SenderClasses
@@ -72,15 +72,16 @@ def _add_consensus_routes(
         peer, epoch_seconds = services.local.get_peer(node_id), services.local.timing.epoch_seconds
         services.forks.handle_comparison(peer, ChainComparison(certificate), epoch_seconds)
 
+    accounts = ConsensusAccounts(services.consensus)
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
-    router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
-    router.add_route(Proposal | BlockTemplate, get_proposal_account, consensus)
+    router.add_route(Contribution | Acknowledgement, accounts.get_vote_account, consensus)
+    router.add_route(Proposal | BlockTemplate, accounts.get_proposal_account, consensus)
     router.add_route(BroadcastSubscription | BodyRequest, None, consensus)
-    router.add_route(Announcement | BroadcastRequest, get_certificate_account, consensus)
+    router.add_route(Announcement | BroadcastRequest, accounts.get_certificate_account, consensus)
     router.add_route(ViewStatus, POLLING, consensus)
     router.add_route(
         Certificate,
-        get_certificate_account,
+        accounts.get_certificate_account,
         create_receiver(senders.match_account, compare_certificate),
         consensus,
         create_receiver(senders.match_ticket_holder, signing.handle_newcomer_certificate),
