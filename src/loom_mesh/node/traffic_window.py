@@ -15,7 +15,7 @@ class TrafficWindow:
     ) -> None:
         """P5 allows one more cap for each `period_seconds` of a pause."""
         self._clock, self._budget, self._progress, self._period_seconds = clock, budget, progress, period_seconds
-        budget.epoch, self._upkeep_time = epoch, -math.inf
+        budget.epoch, self._upkeep_time, self._quorum_time = epoch, -math.inf, -math.inf
         self._start_time, self._wait_time, self._missed_epoch_count = clock.time(), math.inf, 0
 
     def start_window(self, epoch: int) -> None:
@@ -40,6 +40,8 @@ class TrafficWindow:
         while self._missed_epoch_count < missed_epoch_count:
             self._missed_epoch_count += 1
             budget.renew_window()
+        self._quorum_time = now if has_quorum else self._quorum_time
+        has_quorum = now < self._quorum_time + self._period_seconds  # The timeouts that end a round take time too.
         is_paused = self._progress.get_state() is Progress.PAUSED
         budget.has_failed_rounds |= is_paused and has_quorum
         if is_stalled and (is_full or (is_paused and not has_quorum)):
