@@ -6,6 +6,7 @@ import os
 import socket
 import struct
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from multiprocessing.sharedctypes import RawArray
@@ -19,6 +20,8 @@ from loom_mesh.testbed.emulation.packets import DEFAULT_HOP_LIMIT, Datagram, bui
 from loom_mesh.testbed.emulation.profile import MTU_BYTES, LinkProfile
 from loom_mesh.testbed.emulation.routing import OTHER_PORT, Addressing
 
+ADDRESS_TIMEOUT_SECONDS = 30
+RTF_LOCAL = 0x80000000
 DEVICE_NAME = "uplink"
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 LOOPBACK_HOST = "127.0.0.1"
@@ -95,12 +98,14 @@ class KernelLink:
             return UdpSocket(address)
 
     def update_addresses(self) -> None:
-        commands = [f"address flush dev {DEVICE_NAME}"]
-        for host in self._get_addressing().local_hosts:
+        commands, hosts = [f"address flush dev {DEVICE_NAME}"], self._get_addressing().local_hosts
+        for host in hosts:
             network = "::/0" if ":" in host else "0.0.0.0/0"
             commands += [f"address add {host} dev {DEVICE_NAME}", f"route replace {network} dev {DEVICE_NAME}"]
         with self.enter_network():
             _run_batch("ip", *commands)
+            for host in (host for host in hosts if ":" in host):
+                _wait_for_local_route(host)
 
     def read_counters(self) -> tuple[int, int]:
         with self.enter_network():
@@ -109,6 +114,19 @@ class KernelLink:
 
     def close(self) -> None:
         self._descriptors.close()
+
+
+def _wait_for_local_route(host: str) -> None:
+    """A new IPv6 address is tentative, and drops datagrams, until a kernel worker has added this route."""
+    prefix = f"{socket.inet_pton(socket.AF_INET6, host).hex()} 80 "
+    deadline = time.monotonic() + ADDRESS_TIMEOUT_SECONDS
+    while True:
+        routes = Path("/proc/thread-self/net/ipv6_route").read_text().splitlines()
+        if any(route.startswith(prefix) and int(route.split()[8], 16) & RTF_LOCAL for route in routes):
+            return
+        if time.monotonic() > deadline:
+            raise OSError(f"{host=} is still tentative after {ADDRESS_TIMEOUT_SECONDS} s")
+        time.sleep(0.005)
 
 
 def _run_batch(program: str, *commands: str) -> None:
