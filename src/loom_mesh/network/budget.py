@@ -20,7 +20,7 @@ class TrafficAccount(IntEnum):
     CONSENSUS = auto()  # The proposals and prepare votes of later leaders, attestations and heartbeats.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
-    MEMBERSHIP = auto()  # Operations, their announcements and the requests for them.
+    MEMBERSHIP = auto()  # Operations, claims of credit, and queries about stored history.
     RETRY = auto()  # Repeated votes, and the timeouts of later rounds.
     RESYNC = auto()  # This node's downloads while it is behind.
     BLOCK_DATA = auto()  # The sketches and deltas of the next block, and all that this node requests.
