@@ -28,12 +28,13 @@ The order of the replies separates the two cases. A node's own queue delays all 
 valid reply restarts the timeouts of all downloads, until a request that is half a timeout younger has been answered (`overlay/reply_order.py`).
 The exchange keeps its fixed timeouts.
 
-| Downlink, of the planned uplink | Seconds until registered: before | Restart only | Also twice the latest interval between replies | Chunks received per chunk needed: before, after |
-|---|---|---|---|---|
-| 10% | 179 | 60 | 60 | 1.50, 1.04 |
-| 3% | 1,109 and 1,099 | 718 | 209, 300 and 300 | 2.5, 1.2 to 1.5 |
+| Downlink, of the planned uplink | Seconds until registered: before | Restart only | At least twice the latest interval between replies | At least twice the latest round trip, chosen | Chunks received per chunk needed: before, after |
+|---|---|---|---|---|---|
+| 10% | 179 | 60 | 60 | 60 | 1.50, 1.00 on four seeds |
+| 3% | 1,109 and 1,099 | 718 | 209, 300 and 300 | 210 and 150 | 2.5, 1.05 and 1.02 |
 
-At 3%, the link needs about 160 s for the data, and the remaining duplicates are mostly ledger entries. **Cost:** when no honest source has
+With the interval, one gap of 0.8 s in a queue of 5 s cancelled all its requests, and up to 8% of the chunks still arrived twice at 10%.
+**Cost:** when no honest source has
 anything left to deliver, a hostile one can delay each of its open requests by up to eight further timeouts, if it delivers the one before late.
 
 **Tests.** `tests/sync/test_starved_downloads.py`.

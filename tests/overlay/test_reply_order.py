@@ -6,9 +6,10 @@ TIMEOUT_SECONDS = 4
 def test_replies_to_earlier_requests_restart_the_timeout():
     order = ReplyOrder()
     assert order.compute_deadline(10, TIMEOUT_SECONDS) == 14
-    for now in range(11, 30):
-        order.record_reply(10, now)
-    assert order.compute_deadline(10, TIMEOUT_SECONDS) == 29 + TIMEOUT_SECONDS
+    order.record_reply(10, 11)
+    assert order.compute_deadline(10, TIMEOUT_SECONDS) == 11 + TIMEOUT_SECONDS
+    order.record_reply(9, 15)
+    assert order.compute_deadline(10, TIMEOUT_SECONDS) == 15 + 2 * 6
 
 
 def test_late_reply_lengthens_the_timeout_up_to_a_bound_and_until_a_prompt_one():
