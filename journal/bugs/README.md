@@ -94,6 +94,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Mergers behind symmetric NAT lacked inputs](isolated-mergers.md)
 - [A much larger task stopped training](larger-task-stops-training.md)
 - [A paused merger exceeds the cap](paused-node-receives-pushes.md)
+- [Two merges of one group raised a false alarm](merge-inputs-share-a-key.md)
 - [A partly merged update had no commitment](missing-commitments.md)
 - [Replays stopped after a restart of all nodes](replays-await-evidence.md)
 - [Slow nodes can lengthen epochs by over 15%](slow-node-test.md)

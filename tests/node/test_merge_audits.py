@@ -169,3 +169,13 @@ def test_juror_fetches_the_blocks_that_precede_its_registration(monkeypatch):
     assert newcomer.archive.find_entry(case.epoch) is None
     assert simulation.run_until(lambda: list_cases([case.epoch]) != [case])
     assert list_cases([case.epoch])[0].verdict_authors == (node_id,)
+
+
+def test_group_that_merges_two_slices_of_the_same_sketches_passes_its_audits():
+    """Both merges have the same `input_root`, since a statement covers all slices of a sketch."""
+    simulation = Simulation(create_small_config(GOSSIP | {"group_count": 1}, node_count=6))
+    assert get_state(simulation).assignments[0].mergers == (0, 0)
+    assert simulation.run_to_epoch(16)
+    cases = (case for item in simulation.monitor.chain.values() for case in item.state.audits.pending)
+    assert {case.merge_role for case in cases} >= {1, 2}
+    assert [case for case in get_state(simulation).audits.pending if case.merge_role and case.epoch <= 8] == []

@@ -137,10 +137,11 @@ class MergeAuditor:
     def _fetch_inputs(self, audit: _Audit) -> None:
         if (merge := audit.merge) is None:
             return
-        assignment = merge.assignment
+        assignment, topology = merge.assignment, merge.assignment.era.exchange.topology
         max_bytes = max(assignment.era.exchange.part_bytes) + MAX_INPUT_PROOF_BYTES
         for request in merge.list_requests():
-            key = create_input_key(assignment.epoch, request.input_root, request.position)
+            slice_index = topology.list_outputs(request.role)[0] % topology.slice_count
+            key = create_input_key(assignment.epoch, request.input_root, slice_index, request.position)
             accept = functools.partial(self._accept_input, audit, merge, request)
             if (data := self._store.read_chunk(key)) and accept(-1, data):  # This node is one of the mergers.
                 return

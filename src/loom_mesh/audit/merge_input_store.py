@@ -23,8 +23,9 @@ class _RetainedMerge(Record, frozen=True):
     chunks: dict[bytes, bytes]  # Each encoded `MergeInput`, by the digest of its chunk key.
 
 
-def create_input_key(epoch: int, input_root: bytes, position: int) -> ChunkKey:
-    return ChunkKey(MERGE_INPUT_STREAM, epoch, input_root + bytes([position]))
+def create_input_key(epoch: int, input_root: bytes, slice_index: int, position: int) -> ChunkKey:
+    """The merges of different slices of the same sketches have the same `input_root`."""
+    return ChunkKey(MERGE_INPUT_STREAM, epoch, input_root + bytes([slice_index, position]))
 
 
 def _get_record_key(slot: int) -> str:
@@ -46,11 +47,11 @@ class MergeInputStore:
             if item.epoch >= state.epoch or item.epoch in sampled_epochs
         }
         input_root, proofs = build_merkle_tree(list_input_leaves(inputs))
-        chunks = {
-            create_input_key(epoch, input_root, position).digest: msgspec.msgpack.encode(MergeInput(item.part, proof))
-            for position, (item, proof) in enumerate(zip(inputs, proofs, strict=True))
-            if item
-        }
+        chunks = {}
+        for position, (item, proof) in enumerate(zip(inputs, proofs, strict=True)):
+            if item:
+                key = create_input_key(epoch, input_root, item.entry.slice_index, position)
+                chunks[key.digest] = msgspec.msgpack.encode(MergeInput(item.part, proof))
         slot = next(itertools.filterfalse(self._merges.__contains__, itertools.count()))
         self._merges[slot] = _RetainedMerge(epoch, chunks)
         self._outbox.write_values({_get_record_key(slot): self._merges[slot]})
