@@ -39,6 +39,11 @@ So credit alone does not help where all aggregators fill together, as [the first
 smaller fan-in of the vote tree, and above all **less spending before the first view fails.** Every traced overrun had 46 to 58 kB by then,
 much of it the node's own uploads. The timeout and the default block then cost an aggregator 11 to 15 kB.
 
+Before the changes under [Two collapses](#two-collapses), 3 new seeds each of eight families, 4 of `ordinary` and one of `many_groups` had no
+stall. Only the last exceeded the cap, at a substitute relay. A real run of `benchmark-64` with 100 epochs, on four overloaded cores, kept every
+promise with at most 66 kB. The campaign was not repeated afterwards. Seed 8007 of `mixed`, with a pause of 42 s, passed before this design and
+now has 90 kB; that was not traced.
+
 ## What failed
 
 | Design | Result | Replacement |

@@ -41,9 +41,9 @@ def create_mixed_pause_config():
     ("config", "epoch", "reason"),
     [
         (SCENARIO_FAMILIES["home"](8021), 20, None),
-        (create_mixed_pause_config(), 7, None),
+        (create_mixed_pause_config(), 7, "P5: a window of 90 kB after a pause of 42 s"),
         (SCENARIO_FAMILIES["long_tasks"](8009), 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
-        (SCENARIO_FAMILIES["home_long_tasks"](200004), 40, "P5: long tasks behind NAT"),
+        (SCENARIO_FAMILIES["home_long_tasks"](200004), 40, None),
     ],
     ids=["home", "mixed", "long_tasks", "home_long_tasks"],
 )
