@@ -43,3 +43,5 @@ We did not launch 4,000 processes, because the simulator predicts violations of 
 
 A real node needs about 0.15 s of CPU per epoch, so 512 of them do not fit 32 cores at a useful time compression. The questions for more
 machines: which promises break in a whole run of 512 processes, do its final checks end, and how many epochs does the loss 1.0147 need?
+
+For 4,000 processes, which do not fit the memory of one machine: do they start, how long is an epoch, and which windows exceed the cap?
