@@ -78,7 +78,7 @@ parts then travel for the next block.
 | Case | Arithmetic |
 |---|---|
 | An attacker that ignores revocations, but stays below a flood | `drain_servers` sent one node 40 to 90 bytes a second. Twice the quota allows each key 320, so one key fills the cap in 250 s. The receiver cannot prevent that |
-| Rounds that keep failing with a quorum | Each costs a public node on home links about 20 kB, and an aggregator 142 bytes per voter and view. Nothing bounds the rounds, and refusing them stalls the mesh |
+| Rounds that keep failing with a quorum | Each costs a public node on home links about 20 kB, and an aggregator 142 bytes per voter and view. Nothing bounds the rounds, and refusing them stalls the mesh. **Three rounds now cost 96 to 120 kB, depending on the draws, against under 106 before this design,** since refusals lengthen the epoch |
 | Three views that fail after all their votes, from about 200 nodes | A role has 46 to 60 kB before them, and they cost 25 to 30. Five of 192 nodes exceeded the cap in the first such epoch, before the last changes of the levels. Separate roles for votes and parts would avoid it |
 | A lock in view 0 without a commit, and a failed view 1 | Three prepare phases and two commit phases follow 50 kB of parts. A real run of 512 had 56 overruns, of up to 107 kB. With 256 simulated nodes, refusing view 2 cost 138 s and 157 kB; accepting it after a lock, 61 s and 104 kB. Staying in a locked view for longer was not tried |
 | A pause that needs more than one allowance | P5 grants those renewals. `test_pause_of_ten_epochs_needs_no_more_than_one_allowance` asks for more than P5 |
