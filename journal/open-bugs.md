@@ -23,6 +23,8 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py`, `testbed/simulator/test_timeline.py` | [Is open](bugs/cap-campaign.md) |
+| A slice can keep lacking one group | `exchange/test_merging.py` | [Is known, but barely tested](bugs/slice-keeps-lacking-a-group.md) |
+| Tasks of a few seconds stay too small | `testbed/simulator/test_timeline.py` | [Was not tried](bugs/short-tasks-stay-small.md) |
 | A merger that is paused for three epochs exceeds the cap | `exchange/test_overlap.py` | [Was not tried](bugs/paused-node-receives-pushes.md) |
 | A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](bugs/starved-downloads.md) |
 
