@@ -62,7 +62,7 @@ The model had gained 11 s from reporting at the share. The product already repor
   They now wait for a pause in which the transport hears no public node.
 - **A bare quorum of 48 with one of ten public nodes** stalled with the old tree too (3 of 3 seeds). Routes now prefer the signers of the latest certificate, and
   later rounds return to the tree if only one relay signs. That shortened the slowest epoch of seeds 1 and 4 from over 1,400 s to 450 and 120 s.
-  **It is still open:** certificates reach the voters only as fast as the public node's window renews, and seed 5 stalls.
+  **It is still open:** certificates reach the voters only as fast as the public node's window renews, and 3 of 10 further seeds fail.
 
 ## Not built
 
