@@ -22,33 +22,30 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
-| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `consensus/test_liveness.py`, `testbed/simulator/test_campaign.py`, `testbed/simulator/test_timeline.py` | [Is open](bugs/cap-campaign.md) |
+| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `testbed/simulator/test_campaign.py` | [Is open](bugs/cap-campaign.md) |
 | A slice can keep lacking one group | `exchange/test_merging.py` | [Is known, but barely tested](bugs/slice-keeps-lacking-a-group.md) |
 | Tasks of a few seconds stay too small | `testbed/simulator/test_timeline.py` | [Was not tried](bugs/short-tasks-stay-small.md) |
 | A merger that is paused for three epochs exceeds the cap | `exchange/test_overlap.py` | [Was not tried](bugs/paused-node-receives-pushes.md) |
-| A small cap while serving a newcomer | `sync/test_starved_downloads.py` | [Is the cost of a fix](bugs/starved-downloads.md) |
 
-Of 96 new campaign seeds of protocol 2, none stalled, and eleven exceeded the cap, six of them in `home_long_tasks`.
-Both real runs of `benchmark-16.toml` exceeded it once, by 1.6% and 3.7%. Several tests of the cap pass or fail by under 4 kB, so any change of
-the protocol can flip them.
+Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 
-Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format). No mechanism of the cap changed, apart from [three hot spots](bugs/hot-spots.md).
-
-| With the new draws | Cases |
+| With the new overlay | Cases |
 |---|---|
-| Passed before, and are now expected failures | Seeds 32 and 49 of `uneven-links-with-joiners.toml` (83 and 96 kB); six failed rounds on seed 0 (90 kB); equivocating leaders on home links (84 kB); `outage` 23 with 12 kB (81.4 kB); progress after false replies on seed 5 |
-| Lost their mark, although their bugs are open | `home` 8021, `mixed` 8007, `outage` 8007, `home_long_tasks` 200002, a bare quorum on seed 2, slow nodes for ten epochs, the small cap on seed 0 |
-| Still fail among further seeds | A bare quorum, 3 of 8; the small cap, 3 of 22; the cap in `home_long_tasks`, 2 of 6. None of those six lacked progress, so that gap has no test now |
+| Passed before, and are now expected failures | `mixed` 8007 (90 kB, not traced); slow nodes on seed 1 |
+| Lost their mark | Both seeds of `uneven-links-with-joiners.toml`; `outage` 23 with 12 kB; `staggered` 8001; equivocating leaders; the small cap; progress after false replies; slow downlinks |
+
+[Real runs](real-speedup.md#protocol-3) exceed the cap in two further ways that have no test: at a public node that aggregates and serves newcomers, and in healthy epochs of 4,000 nodes.
 
 ## Not measured
 
 - A migration of more than eight processes, and an upgrade of more than seven, or under systemd, Docker or Windows.
-- The cost of one more sync per task on a slow disk, and any speed of protocol 3.
+- The cost of one more sync per task on a slow disk.
 - [Replacing every node](bugs/replacing-every-node.md) three times in a mesh of 100, and the handover of 100 founders with a large state, which
   exceeded its script's 300 s.
 - A third new seed of `benchmark-16.toml`, and all 20,000 epochs of [the soak](soak.md). Their runs precede the last fixes.
 - 500 seeds of `ordinary` on the last commit: 513 and 519 passed on two earlier ones.
-- 24 seeds per campaign family, 4,000 simulated nodes, and the real scenarios of the cap.
+- 24 seeds per campaign family, 4,000 simulated nodes, the real scenarios of the cap, and the loss under the same-direction attack.
+- Anything on a GPU since [its memory was bounded](gpu-memory.md).
 - The cost in loss of [the smaller payload behind NAT](bugs/payload-behind-nat.md) and of [repeated shared batches](bugs/long-mirror-outage.md).
 - A catch-up with the [archived tasks](bugs/archived-credit.md) of a long run.
 - [Proofs after a migration](bugs/migration-open-credit.md) of more than 16 members. With 4,000 they need about 250 epochs (calculated), where credit otherwise takes 39.
@@ -56,9 +53,18 @@ Protocol 3 [redrew every seed](voter-and-pacemaker.md#seeds-do-not-survive-a-new
 
 ## Leads
 
+- An independent tester made four records of the new overlay, with 11 to 46 keys, NAT and 622 epochs. They show no fork, rollback or lost credit. In the last,
+  3 of 1,105 windows exceeded the cap, two of them at a suspended node, and 71 tasks behind NAT waited over five epochs for their credit. They had no attackers.
+- The planner's sums omit the reserve that [every node keeps](revocable-credit.md). With it, 7 kB at 4,000 nodes and 16 kB at eight do not fit, although `loom init` accepts them.
+- A leader can repeat one operation id so that voters encode 0.5 GB (read, not run).
+- A source that sends a large false response at just over 10 kB/s keeps an observer stale for hours.
+- While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
+- Groups report false lateness when tasks are as short as the network's delay. When 192 nodes declared readiness at once, a view failed.
+- `test_download_of_blocks_is_no_stall` failed once, and on none of 19 seeds afterwards.
+- Once all founders have left, a newcomer of 4,000 nodes downloads 4.3 MB, and a replaced node costs 250 to 320 bytes of operations. The cap allows 3.4 MB and 240 (calculated).
 - An independent tester made four records of protocol 3, with 7 or 8 real founders: 2,331 epochs, about 63,000 requests and 79 faults. They show no
   lost data, fork or wrong credit, and 17 of 20 checks held. Credit took up to 13 epochs, nine windows in stalls had up to 231% of the cap, and
-  `loom verify URL` at a newcomer exceeded 150 s on a loaded machine. They had no attackers, NAT or damaged disks.
+  `loom verify URL` at a newcomer exceeded 150 s, because the cap lets it fetch only about seven old epochs per new one. They had no attackers, NAT or damaged disks.
 - A record of 98,026 client requests of protocol 2, at ac66c1e, could observe 111 of 117 promises. Its checker flagged ten:
   - Seven are in the table above: the fork of disk snapshots, deltas after restores that ignored `History`, late credit, and two of four stopping.
   - One node of five did not serve two of 16 sampled checkpoints of a twice migrated run in time. No answer was wrong.
