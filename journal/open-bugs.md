@@ -31,7 +31,7 @@ Several tests of the cap pass or fail by under 4 kB, so any change of the protoc
 
 | With the new overlay | Cases |
 |---|---|
-| Passed before, and are now expected failures | `mixed` 8007 (90 kB, not traced); slow nodes on seed 1 |
+| Passed before, and are now expected failures | `mixed` 8007 (90 kB, not traced); slow nodes on seed 1; a merge that moves between groups; three failed rounds on home links, whose bound rose from 1.3 to 1.55 caps |
 | Lost their mark | Both seeds of `uneven-links-with-joiners.toml`; `outage` 23 with 12 kB; `staggered` 8001; equivocating leaders; the small cap; progress after false replies; slow downlinks |
 
 [Real runs](real-speedup.md#protocol-3) exceed the cap in two further ways that have no test: at a public node that aggregates and serves newcomers, and in healthy epochs of 4,000 nodes.
@@ -60,6 +60,7 @@ Several tests of the cap pass or fail by under 4 kB, so any change of the protoc
 - A source that sends a large false response at just over 10 kB/s keeps an observer stale for hours.
 - While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
 - Groups report false lateness when tasks are as short as the network's delay. When 192 nodes declared readiness at once, a view failed.
+- Campaign seeds `staggered` 0, `home` 2, `outage` 9100 and `mixed` 103 exceeded the cap, with 83 to 94 kB, on builds before the last. None was traced.
 - `test_download_of_blocks_is_no_stall` failed once, and on none of 19 seeds afterwards.
 - Once all founders have left, a newcomer of 4,000 nodes downloads 4.3 MB, and a replaced node costs 250 to 320 bytes of operations. The cap allows 3.4 MB and 240 (calculated).
 - An independent tester made four records of protocol 3, with 7 or 8 real founders: 2,331 epochs, about 63,000 requests and 79 faults. They show no
