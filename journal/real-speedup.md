@@ -3,7 +3,16 @@
 ## Problem
 
 Without a network, 12 groups learn 4.1 times as fast as one node. The aim was to keep a factor of 4 with 512 real
-processes. We got 1.64, in a run that broke P4 and P5. [The results page](../docs/performance.md) has the table.
+processes. We got 1.64, in a run that broke P4 and P5. These runs used commit `8c716c6`; [protocol 3](#protocol-3) follows below.
+
+| Nodes | Groups | Epochs | Median epoch | Task | Hours | Loss | `S` | Merged | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 16 | 2 | 1,169 of 1,350 | 10.1 s | 7 s | | | | 96% | Stalled for 44 minutes; P5, up to 22% |
+| 64 | 3 | 950 | 12.8 s | 9 s | 4.0 | 1.102 | 0.84 | 97% | P5 three times, up to 2.13% |
+| 64, second seed | 3 | 950 | 14.4 s | 9 s | 4.3 | 1.097 | 0.83 | 98% | P5 31 times, up to 2.65% |
+| 512 | 11 or 12 | 800 | 16.7 s | 10 s | 4.2 | 1.038 | 1.64 | 99% | P4 once; P5 twice, up to 2.14% |
+
+At `dd63720`, two seeds of `benchmark-16.toml` finalized every epoch, and each exceeded the cap once. `soak.toml` kept every promise for 4,500 epochs of 20 nodes.
 
 ## Where the factor went
 
@@ -45,3 +54,31 @@ A real node needs about 0.15 s of CPU per epoch, so 512 of them do not fit 32 co
 machines: which promises break in a whole run of 512 processes, do its final checks end, and how many epochs does the loss 1.0147 need?
 
 For 4,000 processes, which do not fit the memory of one machine: do they start, how long is an epoch, and which windows exceed the cap?
+
+### Runs of 512 processes
+
+[The results page](../docs/performance.md) has the finished benchmarks. These runs came before them, on 18 to 28 machines of 8 cores at eight times the
+true speed, one seed each. A wrapper itemized every window above 79 kB with the simulator's `ObservedEndpoint`.
+
+| Commit | Epochs | Result | Cause |
+|---|---|---|---|
+| `94c8b7d` | 271, stopped | 24 overruns; epochs grew from 19 to 24 s; 2,656 tokens/s | Early groups declared the whole epoch as the network's time, so [tasks only grew](task-sizes.md) |
+| `f82fe3e` | 227, stalled | Overruns from epoch 21; from block 217 almost only default blocks, of 70 to 900 s | Relays sent 15 to 25 kB of late proofs and profiles. After an overrun, full windows [refused the votes](revocable-credit.md#two-collapses) |
+| `5633588` | 106, stopped | No window above 79 kB for 80 epochs, then the same collapse | Measured traffic limited the uploads, and repairs raised the measured traffic |
+| `8cdde75` | 150 | Recovered from a pause of 40% of the nodes in two blocks, with 9 overruns | Among them, requests that waited at paused nodes |
+| `5a973bb` | 225, stopped | 3 overruns of 2%; epochs of 15 to 29 s | Failed views at mergers that also relay; their grants alone were the excess |
+| `0620ffe` | 80, stopped | No overrun | It gave way to a build with more margin |
+
+**Short simulations had shown neither collapse.** Both needed 100 epochs or more, so run long before polishing.
+
+### What limits them
+
+- **The cap.** The median window has 30 kB and the 90th percentile 50, so only the tail breaks P5. Of the 31 overruns in 900 epochs, 18 were in one epoch that
+  locked a block and still reached view 2. The ones that we read among the others were at public nodes that aggregate and also serve newcomers.
+- **Speed at 512 nodes.** Groups train at 80% of their roofline, but epochs take 17 s where the simulator needs 13. We did not separate the compression, which multiplies
+  every delay of the machines by eight, from churn. The loss 1.0147 took 2.10 times less than on one node; 2.4 is required.
+- **Speed at 64 nodes** did not improve: 0.81 against 0.84. Four groups merged 492 tokens/s over the run, where short simulations gave about 700. The machine was loaded, and
+  eras of 128 epochs double the resets. Neither was measured alone.
+- **4,000 processes** started, and finalized eight blocks in view 0 with all 64 groups. Blocks without tasks took 38 s, so consensus alone exceeds the goal of 25 s; one machine
+  was 85% busy then. About 100 windows exceeded the cap, up to 112 kB. A node sent 1.6 kB of hole punches per epoch, so paths were still opening. Each needed 145 MB, and growing.
+- **The final checks** of 900 epochs took seven minutes: 1.5 for P1, three for fetching the records over HTTP, and the rest for the replay. The report took 75 s more.
