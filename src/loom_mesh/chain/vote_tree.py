@@ -211,6 +211,11 @@ def create_vote_tree(state: ChainState, committee: tuple[int, ...], planned_byte
     return _create_cached_tree(_CacheKey(state.block_hash, committee, planned_bytes_per_second, state))
 
 
+def get_aggregators(state: ChainState, planned_bytes_per_second: float) -> Set[int]:
+    """Return the nodes with a role in the vote tree of the epoch after `state`. Other heavy roles avoid them."""
+    return create_vote_tree(state, state.registry, planned_bytes_per_second).roles.keys()
+
+
 @functools.lru_cache(maxsize=8)
 def _create_cached_tree(key: _CacheKey) -> VoteTree:
     return VoteTree(key.state, key.committee, key.planned_bytes_per_second)

@@ -83,6 +83,10 @@ class Aggregation:
         self._report_counts: Counter[VoteRange] = Counter()
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
 
+    @property
+    def has_voted(self) -> bool:
+        return self._vote_time < math.inf
+
     def close(self) -> None:
         self._timers.close()
         self.stop_retries()
@@ -94,7 +98,7 @@ class Aggregation:
 
     def cast_vote(self, digest: bytes) -> None:
         node_id = self._local.node_id
-        if self._timers.is_closed or self._vote_time < math.inf or node_id not in self._vote_tree.indices:
+        if self._timers.is_closed or self.has_voted or node_id not in self._vote_tree.indices:
             return
         index, signature = self._vote_tree.indices[node_id], self._local.sign_vote(self._topic, digest)
         vote, cell = (
@@ -207,7 +211,7 @@ class Aggregation:
     def _handle_improvement(self, vote_range: VoteRange, digest: bytes) -> None:
         pool = self._pools[vote_range][digest]
         if vote_range.parent:
-            if self._vote_time < math.inf or pool.signer_count >= MIN_RETRIED_SHARE * len(vote_range.voters):
+            if self.has_voted or pool.signer_count >= MIN_RETRIED_SHARE * len(vote_range.voters):
                 self._start_report_retries()
             else:  # A few early voters must not make every aggregator repeat its report to all others.
                 self._timers.schedule("retries", self._local.timing.epoch_seconds, self._start_report_retries)
