@@ -54,6 +54,7 @@ A real node needs about 0.15 s of CPU per epoch, so 512 of them do not fit 32 co
 machines: which promises break in a whole run of 512 processes, do its final checks end, and how many epochs does the loss 1.0147 need?
 
 For 4,000 processes, which do not fit the memory of one machine: do they start, how long is an epoch, and which windows exceed the cap?
+Then: [where does an epoch's time go](where-the-time-goes.md) before and after the changes to the trees, can the test bed compress time at that size, and does the whole job keep the cap?
 
 ### Runs of 512 processes
 
