@@ -5,7 +5,7 @@ import random
 import pytest
 
 from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update, verify_update_signature
-from loom_mesh.crypto.signatures import BLS, GROUP_ORDER
+from loom_mesh.crypto.signatures import BLS, GROUP_ORDER, MIN_CACHED_KEY_COUNT, KeyAdder, decode_public_key
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
 
 INFINITY_SIGNATURE = b"\xc0" + bytes(47)
@@ -77,3 +77,16 @@ def test_signing_under_an_update_key_needs_the_change_hash():
     assert verify_update_signature(update_key, b"receipt", sign_with_update(change_hash, b"receipt"))
     assert not verify_update_signature(update_key, b"receipt", sign_with_update(update_key, b"receipt"))
     assert not verify_update_signature(update_key, b"receipt", b"")
+
+
+def test_cached_key_sums_equal_direct_sums_under_churn_repeated_keys_and_malformed_keys():
+    generator, adder, size = random.Random(1), KeyAdder(), 2 * MIN_CACHED_KEY_COUNT
+    public_keys = [BLS.derive_public_key(index.to_bytes(32)) for index in range(2 * size)]
+    for start in range(0, size, 4):
+        registry = public_keys[start : start + size]
+        signers = generator.sample(registry, generator.choice([size // 3, size // 2, 2 * size // 3, size]))
+        for keys in signers, signers + signers[:1]:
+            first, *others = map(decode_public_key, keys)
+            assert adder.sum_keys(keys) == sum(others, first)
+        with pytest.raises(ValueError, match="identity"):
+            adder.sum_keys([*signers, INFINITY_PUBLIC_KEY])

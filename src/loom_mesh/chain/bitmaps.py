@@ -8,6 +8,7 @@ is a big-endian bit string followed by a zero byte:
     the Rice codes of the lengths of the runs of members in those blocks; one non-member separates two runs
 """
 
+import bisect
 import functools
 import itertools
 import re
@@ -20,6 +21,7 @@ BLOCK_BITS = 32
 _MIN_COMPRESSED_BITS = 129
 _MAX_COMPRESSED_BITS = BLOCK_BITS << 10
 _HEADER_BITS = 14
+_DIGIT_VALUES = bytes.maketrans(b"01", b"\0\1")
 
 
 def encode_plain_mask(mask: int) -> bytes:
@@ -74,8 +76,10 @@ def build_mask(indices: Iterable[int]) -> int:
 
 
 def select_members(mask: int, members: Sequence[Member]) -> list[Member]:
-    return list(itertools.compress(members, map("1".__eq__, reversed(f"{mask:b}"))))
+    return list(itertools.compress(members, f"{mask:b}".encode()[::-1].translate(_DIGIT_VALUES)))
 
 
-def has_member(bitmap: bytes, members: Sequence[Member], member: Member) -> bool:
-    return member in members and bool(decode_mask(bitmap) >> members.index(member) & 1)
+def has_member(bitmap: bytes, registry: Sequence[int], node_id: int | None) -> bool:
+    """`registry` is ascending."""
+    index = len(registry) if node_id is None else bisect.bisect_left(registry, node_id)
+    return index < len(registry) and registry[index] == node_id and bool(decode_mask(bitmap) >> index & 1)

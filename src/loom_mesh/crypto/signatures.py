@@ -5,7 +5,7 @@ Aggregation is safe only over keys whose owners have signed a message that conta
 
 import functools
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Protocol
 
 from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
@@ -20,6 +20,8 @@ GENERATOR = BlstP2Element.uncompress(
 )
 PUBLIC_KEY_BYTES = 96
 SIGNATURE_BYTES = 48
+MIN_CACHED_KEY_COUNT = 128
+MAX_ABSENT_KEY_RATIO = 0.6  # That of a bare quorum is 0.5. The excess are keys that have left the registry.
 
 
 class SignatureScheme(Protocol):
@@ -42,6 +44,45 @@ def decode_public_key(public_key: bytes) -> Any:
     return point
 
 
+@functools.lru_cache(maxsize=256)
+def _decode_signature(signature: bytes) -> Any:
+    """An aggregator decodes a signature when it verifies it, and again for each report that includes it."""
+    return BlstP1Element.uncompress(signature)
+
+
+def _add_keys(public_keys: Iterable[bytes]) -> Any:
+    return sum(map(decode_public_key, public_keys), BlstP2Element())
+
+
+class KeyAdder:
+    """Keeps the sum of all keys that recently signed in a large set, and subtracts those that a further set lacks.
+
+    A quorum of a registry then takes half the additions, and the heartbeats of nearly all nodes take very few.
+    """
+
+    def __init__(self) -> None:
+        self._known: tuple[frozenset[bytes], Any] = frozenset(), BlstP2Element()
+
+    def sum_keys(self, public_keys: Sequence[bytes]) -> Any:
+        """Raise ValueError if a key is malformed."""
+        known_keys, known_sum = self._known  # Another thread may replace the pair.
+        if len(public_keys) < max(MIN_CACHED_KEY_COUNT, len(known_keys) / 2):
+            return _add_keys(public_keys)
+        if len(keys := frozenset(public_keys)) < len(public_keys):
+            return _add_keys(public_keys)
+        absent_keys = known_keys - keys
+        if len(keys) + len(absent_keys) > len(known_keys):
+            new_keys = keys - known_keys
+            known_keys, known_sum = known_keys | new_keys, known_sum + _add_keys(new_keys)
+        key_sum = known_sum + -_add_keys(absent_keys)
+        has_stale_keys = len(absent_keys) > MAX_ABSENT_KEY_RATIO * len(keys)
+        self._known = (keys, key_sum) if has_stale_keys else (known_keys, known_sum)
+        return key_sum
+
+
+_KEY_ADDER = KeyAdder()
+
+
 @functools.lru_cache(maxsize=64)
 def _hash_to_curve(message: bytes) -> Any:
     return BlstP1Element.hash_to_group(message, CIPHERSUITE)
@@ -55,8 +96,7 @@ def _derive_scalar(secret_key: bytes) -> int:
 def _verify_signature(public_keys: tuple[bytes, ...], message: bytes, signature: bytes) -> bool:
     """A node checks an operation when it forwards it, when a body names it, and when it applies the block."""
     try:
-        key_sum = sum(map(decode_public_key, public_keys), BlstP2Element())
-        point = BlstP1Element.uncompress(signature)
+        point, key_sum = _decode_signature(signature), _KEY_ADDER.sum_keys(public_keys)
     except ValueError:
         return False
     if key_sum == BlstP2Element():  # Colluders can choose such keys, and an honest node then aggregates them.
@@ -72,7 +112,7 @@ class BlsScheme:
         return bytes(_hash_to_curve(message).scalar_mul(_derive_scalar(secret_key)).compress())
 
     def combine_signatures(self, signatures: Sequence[bytes]) -> bytes:
-        return bytes(functools.reduce(operator.add, map(BlstP1Element.uncompress, signatures)).compress())
+        return bytes(functools.reduce(operator.add, map(_decode_signature, signatures)).compress())
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         return _verify_signature(tuple(public_keys), message, signature)

@@ -240,6 +240,7 @@ def _track_log_version(directory: DataDirectory, store: DiskStore) -> Iterator[N
         for index, path in enumerate(marker_paths):
             with contextlib.suppress(FileNotFoundError):  # After a crash, the store then counts as a copy.
                 marker_paths[index] = path.rename(path.with_name(_format_marker_name(_parse_marker_name(path)[0], log)))
+        for path in marker_paths:  # On one file system, the first sync commits both renames.
             sync_directory(path.parent)
 
     store.on_vote_log_written = rename_markers

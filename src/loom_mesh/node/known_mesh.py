@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 MAX_PEER_COUNT = 16
 MAX_AGE_SECONDS = 10.0
+MAX_SMALL_REGISTRY_SIZE = 256  # A larger one changes in almost every block, and by a small fraction.
 
 
 class KnownMesh(msgspec.Struct, frozen=True):
@@ -68,9 +69,10 @@ class KnownMeshWriter:
         self._write_time = -math.inf
 
     def record_state(self, state: ChainState) -> None:
-        """`state` is stored. The file follows at once if the registry has changed, and otherwise periodically."""
+        """`state` is stored. The file follows at once if a small registry has changed, and otherwise periodically."""
         now, book = self._environment.clock.time(), self._endpoint.address_book
-        is_due = state.registry != self._registry or now > self._write_time + MAX_AGE_SECONDS
+        has_changed = len(state.registry) <= MAX_SMALL_REGISTRY_SIZE and state.registry != self._registry
+        is_due = has_changed or now > self._write_time + MAX_AGE_SECONDS
         if not is_due or state.epoch <= (self._known.epoch if self._known else 0):
             return
         keys = (key for key in state.peer_table.public_node_keys if key != book.key.transport_key)

@@ -82,6 +82,7 @@ class NodeComponents:
     learner: Learner | None = None  # By default built for the chosen device, after its self-test.
     create_core: Callable[[NodeSettings, Environment], NodeCore] = NodeCore
     create_socket: Callable[[Address], UdpSocket] = UdpSocket
+    create_endpoint: type[Endpoint] = Endpoint
     get_wall_time: Callable[[], float] = time.time
     on_event: Callable[[str, dict[str, object]], object] = lambda name, fields: None
     on_started: Callable[[NodeCore], object] = lambda core: None
@@ -185,7 +186,7 @@ class _NodeProcess:
             gc.freeze()  # Later collections skip the modules, the genesis and the learner.
             cleanup.callback(gc.unfreeze)
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
-            self._endpoint = Endpoint(
+            self._endpoint = components.create_endpoint(
                 loop,
                 create_address_book(settings, rules.genesis, network_state, lambda: self._core.ledger.state.peer_table),
                 udp_socket,
@@ -346,6 +347,8 @@ class _NodeProcess:
         # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
         # count objects, not bytes, so by itself it would keep several checkpoints alive.
         asyncio.get_running_loop().call_soon(gc.collect)
+        usage = {"cpu_seconds": time.process_time(), "loop_cpu_seconds": time.thread_time()}
+        self._record_event("usage", {"epoch": epoch, **usage, "disk_seconds": self._store.write_seconds})
         if epoch % _STATISTICS_INTERVAL_EPOCHS == 0:
             self._record_event("transport", {"epoch": epoch, **self._endpoint.get_statistics()})
 

@@ -11,6 +11,7 @@ import msgspec
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.api.status import STALL_EPOCH_COUNT
+from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.records import Upgrade, list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.migration.upgrade import (
@@ -100,7 +101,8 @@ class UpgradeWatcher:
     async def _try_hand_over(self) -> bool:
         """The node serves the ended run for as long as a stall takes to show, so that its peers can reach the end."""
         try:
-            await asyncio.to_thread(self._store_successor_start)
+            if (predecessor := self._rules.genesis.predecessor) and not self._has_stored_start:
+                await asyncio.to_thread(self._store_successor_start, predecessor)
             is_idle = self._count_idle_seconds() > self._get_stall_seconds()
             self._last = last = self._last or await self._find_last_block(is_idle)
             if last:
@@ -200,10 +202,8 @@ class UpgradeWatcher:
         active = ActiveRelease(release, self._rules.genesis.seed, tuple(peer_addresses))
         write_release_file(self._directory.active_release_path, active)
 
-    def _store_successor_start(self) -> None:
+    def _store_successor_start(self, predecessor: Predecessor) -> None:
         """If this run continues an upgraded one, its first certificate lets absent nodes follow without weights."""
-        if self._has_stored_start or (predecessor := self._rules.genesis.predecessor) is None:
-            return
         records = UpgradeRecords(self._directory, predecessor.run_id)
         if records.get_path(RecordKind.END).exists() and (entry := self._core.archive.find_entry(1)):
             start = SuccessorStart(predecessor.weights_root, entry.certificate)

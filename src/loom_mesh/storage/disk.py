@@ -12,6 +12,7 @@ import re
 import secrets
 import shutil
 import sqlite3
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from hashlib import sha256
 from pathlib import Path
@@ -72,6 +73,7 @@ class DiskStore:
             False  # Set when SQLite finds damage while open, or fails to read or sync. Reopening recovers.
         )
         self.on_vote_log_written: Callable[[bytes], None] | None = None  # An OSError from it fails the batch.
+        self.write_seconds = 0.0  # The duration of all writes and their syncs, summed over the threads.
         self._read_only = read_only
         self._files_directory = directory / "files"
         self._write_lock, self._read_lock, self._blob_file_lock = Lock(), Lock(), Lock()
@@ -244,10 +246,15 @@ class DiskStore:
             self._remove_files(new_file_ids)
             raise
 
-    def _guard_write(self) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def _guard_write(self) -> Iterator[None]:
         if self._read_only:
             raise StorageError(f"the store in {self.directory} is open read-only")
-        return self._translate_errors("write to")
+        start_time = time.monotonic()
+        with self._translate_errors("write to"):
+            yield
+        seconds = time.monotonic() - start_time
+        self.write_seconds += seconds
 
     @contextlib.contextmanager
     def _translate_errors(self, action: str) -> Iterator[None]:
