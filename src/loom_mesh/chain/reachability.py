@@ -5,6 +5,7 @@ the other family. Level 0 means no connectivity.
 """
 
 import bisect
+from collections.abc import Collection
 from typing import Annotated, NamedTuple, TypeAlias
 
 from msgspec import Meta
@@ -48,6 +49,26 @@ class PeerTable:
         self.entries = entries
         self._sorted_keys = sorted(entries)
         self.public_node_keys = sorted([key for key, (_, reachability) in entries.items() if is_public(reachability)])
+
+    def replace_entries(self, removed_keys: Collection[bytes], added: dict[bytes, PeerEntry]) -> "PeerTable":
+        """Return a changed copy. It sorts only the changed keys."""
+        if not (removed_keys or added):
+            return self
+        table = PeerTable({})
+        table.entries, table._sorted_keys = self.entries.copy(), self._sorted_keys.copy()
+        table.public_node_keys = self.public_node_keys.copy()
+        for key in (*removed_keys, *added):
+            if entry := table.entries.pop(key, None):
+                for keys in table._list_indices(entry):
+                    del keys[bisect.bisect_left(keys, key)]
+        for key, entry in added.items():
+            table.entries[key] = entry
+            for keys in table._list_indices(entry):
+                bisect.insort(keys, key)
+        return table
+
+    def _list_indices(self, entry: PeerEntry) -> list[list[bytes]]:
+        return [self._sorted_keys, self.public_node_keys] if is_public(entry.reachability) else [self._sorted_keys]
 
     def is_public_node(self, key: bytes) -> bool:
         return key in self.entries and is_public(self.entries[key].reachability)

@@ -11,6 +11,7 @@ from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE as MIN_REGISTRY_SIZE
 from loom_mesh.chain.departures import select_departures, select_public_nodes
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.node_ids import NodeIds
 from loom_mesh.chain.records import (
     Certificate,
     Departure,
@@ -188,13 +189,14 @@ class RegistryEditor:
         evicted = [node for node in dict.fromkeys([*self.banned, *absent]) if node in registry]
         eviction_limit = min(-(-len(registry) // EVICTION_DIVISOR), max(0, len(registry) - MIN_REGISTRY_SIZE))
         registry.difference_update(evicted[:eviction_limit])
-        state = replace(
+        accounts, node_ids = tuple(self._accounts), NodeIds(sorted(registry))
+        state = replace(  # Caches recognize an unchanged field by its identity.
             state,
-            accounts=tuple(self._accounts),
+            accounts=state.accounts if accounts == state.accounts else accounts,
             removal_epochs=self._removal_epochs | dict.fromkeys(sorted(self._registry - registry), state.epoch + 1),
             expired_accounts=self._expired_accounts,
             used_invitations=self._used_invitations,
-            registry=tuple(sorted(registry)),
+            registry=state.registry if node_ids == state.registry else node_ids,
             retained_leavers=tuple(filter(registry.__contains__, sorted(leavers))),
             banned=self.banned,
             credits=tuple(self._credits),

@@ -2,16 +2,17 @@
 
 import functools
 import itertools
-import operator
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import shuffle_nodes
-from loom_mesh.chain.caching import cache_latest_call
+from loom_mesh.chain.caching import cache_latest_call, list_changed_indices
+from loom_mesh.chain.node_ids import NodeIds, create_id_array, toggle_nodes
 from loom_mesh.chain.planner import ExchangePlan
-from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
+from loom_mesh.chain.profile_table import ProfileTable, ProfileTableCache
+from loom_mesh.chain.reachability import PeerEntry, PeerTable
 from loom_mesh.chain.records import (
     AdoptWeights,
     Authority,
@@ -41,6 +42,8 @@ MAX_ASSIGNMENT_COUNT = 2 * RECENT_EPOCH_COUNT  # In an encoded state. Each can e
 MAX_UNMATCHED_FOUNDER_COUNT = 8
 MAX_POLLED_FOUNDER_COUNT = 48  # A task on checkpoint 0 needs polls of a third of the founders, each with a handshake.
 
+_PROFILE_TABLES = ProfileTableCache()
+
 Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
 
 
@@ -61,15 +64,10 @@ def _list_index_keys(account: Account) -> tuple[bytes, ...]:
     return identity.public_key, hash_public_key(identity.public_key), identity.transport_key[:KEY_PREFIX_BYTES]
 
 
-def _list_changed_ids(previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> list[int]:
-    is_changed = map(operator.is_not, accounts, itertools.chain(previous, itertools.repeat(None)))
-    return [] if accounts is previous else list(itertools.compress(itertools.count(), is_changed))
-
-
 def _update_index(index: AccountIndex, previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> AccountIndex:
     changes = [
         (node_id, old, accounts[node_id])
-        for node_id in _list_changed_ids(previous, accounts)
+        for node_id in list_changed_indices(previous, accounts)
         for old in previous[node_id : node_id + 1] or [None]
         if old is None or old.identity is not accounts[node_id].identity
     ]
@@ -118,17 +116,10 @@ class Roster(NamedTuple):
     public_nodes: tuple[int, ...]
 
 
-@functools.lru_cache(maxsize=4 * MAX_ASSIGNMENT_COUNT)
-def toggle_nodes(first: tuple[int, ...], second: tuple[int, ...]) -> tuple[int, ...]:
-    """Return the symmetric difference of two ascending lists."""
-    if first == second:
-        return ()
-    return tuple(sorted(set(first).symmetric_difference(second))) if second else first
-
-
 @cache_latest_call
 def _select_roster(registry: tuple[int, ...], accounts: tuple[Account, ...]) -> Roster:
-    return Roster(registry, tuple([node for node in registry if is_public(accounts[node].profile.reachability)]))
+    is_public = _PROFILE_TABLES.get_table(accounts).is_public[create_id_array(registry)]
+    return Roster(registry, NodeIds(itertools.compress(registry, is_public.tobytes())))
 
 
 class Era(Record, frozen=True):
@@ -393,6 +384,10 @@ class ChainState(Record, frozen=True, dict=True):
         return hash_peaks(self.history_peaks)
 
     @functools.cached_property
+    def profiles(self) -> ProfileTable:
+        return _PROFILE_TABLES.get_table(self.accounts)
+
+    @functools.cached_property
     def roster(self) -> Roster:
         return _select_roster(self.registry, self.accounts)
 
@@ -405,13 +400,16 @@ class ChainState(Record, frozen=True, dict=True):
     def peer_table(self) -> PeerTable:
         registry, accounts, table = self._peer_table_source
         self.__dict__.pop("_peer_table_source", None)
-        previous_ids, current_ids, entries = set(registry), set(self.registry), table.entries.copy()
-        kept_ids = (previous_ids & current_ids).difference(_list_changed_ids(accounts, self.accounts))
-        for node_id in previous_ids - kept_ids:
-            entries.pop(accounts[node_id].identity.transport_key, None)
-        for item in map(self.accounts.__getitem__, sorted(current_ids - kept_ids)):
-            entries[item.identity.transport_key] = PeerEntry(item.identity.public_key, item.profile.reachability)
-        return PeerTable(entries)
+        changed_ids = {*toggle_nodes(registry, self.registry), *list_changed_indices(accounts, self.accounts)}
+        removed = [accounts[node_id] for node_id in changed_ids if node_id in registry]
+        added = [self.accounts[node_id] for node_id in sorted(changed_ids) if node_id in self.registry]
+        return table.replace_entries(
+            [item.identity.transport_key for item in removed],
+            {
+                item.identity.transport_key: PeerEntry(item.identity.public_key, item.profile.reachability)
+                for item in added
+            },
+        )
 
     @property
     def has_many_absent_nodes(self) -> bool:
@@ -419,7 +417,7 @@ class ChainState(Record, frozen=True, dict=True):
 
     @functools.cached_property
     def _history_holder_count(self) -> int:
-        return sum(not self.accounts[node_id].profile.lacks_history for node_id in self.registry)
+        return len(self.registry) - int(self.profiles.lacks_history[create_id_array(self.registry)].sum())
 
     def has_history_quorum(self, registry_size: int) -> bool:
         """Return whether the nodes that hold their share of the old ledger are a quorum of `registry_size`."""
@@ -498,4 +496,5 @@ def decode_state(data: bytes) -> ChainState:
         raise ValueError(str(error)) from None
     if (assignment_count := len(state.recent) + len(state.assignments)) > MAX_ASSIGNMENT_COUNT:
         raise ValueError(f"{assignment_count=} exceeds {MAX_ASSIGNMENT_COUNT=}")
+    state = replace(state, registry=NodeIds(state.registry), candidates=Roster(*map(NodeIds, state.candidates)))
     return _convert_assignments(state, is_encoding=False)

@@ -18,6 +18,7 @@ from loom_mesh.chain.candidates import advance_candidates
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_expired, is_settled
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.node_ids import NodeIds
 from loom_mesh.chain.open_credit import (
     add_commitments,
     add_period_tasks,
@@ -113,7 +114,7 @@ class ChainRules:
             removal_epochs={},
             expired_accounts={index: tuple(bucket) for index, bucket in buckets.items()},
             used_invitations=dict(inherited_state.used_invitations),
-            registry=tuple(range(len(genesis.members))),
+            registry=NodeIds(range(len(genesis.members))),
             candidates=Roster((), ()),
             roster_changes=(),
             retained_leavers=(),
