@@ -14,6 +14,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Frequent restarts kept a round from ending](restarts-reset-rounds.md)
 - [A failed proposal could serve as a base](retained-proposed-tip.md)
 - [A lock did not spread through substitute relays](substitutes-miss-locks.md)
+- [An outline that repeated one id made voters encode a huge body](repeated-operation-id.md)
 - [A block that nothing could decode](undecodable-block.md)
 - [Views failed in epochs without a task](views-fail-without-tasks.md)
 - [Withheld prepare certificates failed round after round](withheld-certificates.md)

@@ -7,6 +7,7 @@ import pytest
 from loom_mesh.chain.records import PaceDeclaration, Presence
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.network.messages import BodyRequest, OperationPush
+from loom_mesh.overlay import bodies
 from loom_mesh.overlay.bodies import MAX_REQUEST_COUNT, STRANGER_COPY_COUNT, BodyTransfer, derive_operation_id
 from loom_mesh.overlay.neighbors import Neighbors
 
@@ -97,3 +98,10 @@ def test_requests_of_strangers_are_bounded_and_do_not_starve_a_child(create_line
     counts, operation_bytes = line.count_messages(OperationPush), len(msgspec.msgpack.encode(body[0]))
     assert counts.pop((0, 1)) == len(body)
     assert 0 < (counts.total() - 1) * operation_bytes <= STRANGER_COPY_COUNT * BODY_BYTES
+
+
+def test_outline_that_repeats_an_id_is_rejected_before_its_body_is_encoded(create_line, monkeypatch):
+    line, digest, hashed_counts = create_line(2, PRESENCES), bytes(32), []
+    monkeypatch.setattr(bodies, "hash_body", lambda body: hashed_counts.append(len(body)))
+    line.send_outline(digest, (derive_operation_id(PRESENCES[0], digest),) * (BODY_BYTES // 8))
+    assert not hashed_counts and not line.count_messages(BodyRequest) and line.nodes[1].find_body(digest) is None

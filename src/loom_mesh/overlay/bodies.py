@@ -112,8 +112,12 @@ class BodyTransfer:
         """The leader of `view` has signed `digest` and `outline`."""
         if (key := (epoch, digest, outline)) in self._bodies:
             return
-        missing_ids: dict[bytes, set[int]] = {item: set() for item in outline if isinstance(item, bytes)}
+        ids = [item for item in outline if isinstance(item, bytes)]
+        missing_ids: dict[bytes, set[int]] = {operation_id: set() for operation_id in ids}
         named = self._bodies[key] = _NamedBody(epoch, view, digest, outline, missing_ids)
+        if len(missing_ids) < len(ids):  # `byte_count` counts each id once, so it would not bound the body.
+            missing_ids.clear()
+            return
         for operation in (*self.list_known_operations(), *self.list_named_operations()) if missing_ids else ():
             self._insert_operation(named, operation)
         self._complete_body(named)
