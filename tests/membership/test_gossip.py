@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import GUARANTEED_SHARE, TOTAL_QUOTA, OperationGossip
@@ -44,9 +45,9 @@ def deliver_operations(simulation, sender, receiver, operations):
 
 
 def find_leaf(simulation):
-    ranks = get_core(simulation, 0).consensus.broadcast._ranking.ranks
-    leaf = max(ranks, key=ranks.__getitem__)
-    return leaf, get_core(simulation, leaf).consensus.broadcast.get_neighbors().parents[0]
+    times = get_core(simulation, 0).consensus.broadcast._trees.trees[Stream.OPERATIONS].arrival_times
+    leaf = max(times, key=times.__getitem__)
+    return leaf, get_core(simulation, leaf).consensus.broadcast.get_neighbors(Stream.OPERATIONS).parents[0]
 
 
 def test_operation_of_a_leaf_reaches_every_node_about_once_and_becomes_final(monkeypatch):
@@ -166,7 +167,7 @@ def test_node_whose_sources_all_eclipse_it_and_whose_heartbeats_are_lost_stays_r
     attackers = list(consensus.broadcast.sources)
     for node_id in attackers:
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("eclipse",)))
-    monkeypatch.setattr(consensus.broadcast, "_select_sources", lambda: list(attackers))
+    monkeypatch.setattr(consensus.broadcast._sources, "_draw_backups", lambda _: list(attackers))
     monkeypatch.setattr(consensus, "_send_heartbeat", lambda epoch: None)
     assert simulation.run_to_epoch(2 * EVICTION_MISS_COUNT)
     states = [block.state for block in simulation.monitor.chain.values()]
@@ -175,10 +176,11 @@ def test_node_whose_sources_all_eclipse_it_and_whose_heartbeats_are_lost_stays_r
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("stream", Stream)
 @pytest.mark.parametrize("behavior", ["announce_falsely", "eclipse"])
-def test_hostile_roots_fail_no_view_of_an_honest_leader_and_keep_no_operation_out(behavior):
+def test_hostile_roots_fail_no_view_of_an_honest_leader_and_keep_no_operation_out(behavior, stream):
     simulation = start_mesh(node_count=24)
-    attackers = get_core(simulation, 0).consensus.broadcast.get_neighbors().core[:2]
+    attackers = get_core(simulation, 0).consensus.broadcast.get_neighbors(stream).roots[:2]
     for node_id in attackers:
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig((behavior,)))
     assert simulation.run_to_epoch(6)

@@ -7,8 +7,10 @@ from types import SimpleNamespace
 import pytest
 
 from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.broadcast_trees import MAX_CORE_SIZE, BroadcastTrees, Stream
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
+from loom_mesh.chain.relay_tree import ROOT_COUNT
 from loom_mesh.network.messages import (
     Announcement,
     BlockTemplate,
@@ -16,14 +18,11 @@ from loom_mesh.network.messages import (
     BroadcastSubscription,
     DeliveryMode,
 )
-from loom_mesh.overlay.broadcast import (
-    COPY_FACTOR,
-    DRAWN_SOURCE_EPOCHS,
-    MAX_OPEN_ANNOUNCEMENTS,
-    SOURCE_COUNT,
-    Broadcast,
-)
-from loom_mesh.overlay.ranking import MAX_CORE_SIZE, MIN_FAN_OUT, Ranking
+from loom_mesh.overlay.broadcast import MAX_OPEN_ANNOUNCEMENTS, Broadcast
+from loom_mesh.overlay.sources import DRAWN_SOURCE_EPOCHS, SOURCE_COUNT
+from loom_mesh.overlay.subscribers import COPY_FACTOR
+
+MAX_COPY_COUNT = 7
 
 
 class BroadcastMesh:
@@ -35,12 +34,16 @@ class BroadcastMesh:
         self.network = create_network(len(classes), self.deliver_message)
         self.epoch, self.reached_nodes = 0, set()
         self.draw_keys(b"first")
-        self.ranking = Ranking(self.profiles, 2000, self.keys)
+        self.trees = BroadcastTrees(self.profiles, 2000, self.keys)
         self.broadcasts = [
-            Broadcast(outbox, self._create_local_state(node), self.ranking)
+            Broadcast(outbox, self._create_local_state(node), self.trees)
             for node, outbox in enumerate(self.network.outboxes)
         ]
         self.start_epoch()
+
+    @property
+    def tree(self):
+        return self.trees.trees[Stream.CONSENSUS]
 
     def draw_keys(self, seed):
         self.keys = {node: key for key, node in enumerate(shuffle_nodes(list(self.profiles), "broadcast", seed))}
@@ -48,7 +51,10 @@ class BroadcastMesh:
     def _create_local_state(self, node_id):
         key = SimpleNamespace(transport_secret=node_id.to_bytes(32))
         return self.network.create_local_state(
-            node_id, state=SimpleNamespace(epoch=self.epoch), key=key, plan=SimpleNamespace(body_bytes=1200)
+            node_id,
+            state=SimpleNamespace(epoch=self.epoch),
+            key=key,
+            plan=SimpleNamespace(body_bytes=1200, datagram_bytes=1280),
         )
 
     def deliver_message(self, sender, receiver, message):
@@ -61,10 +67,10 @@ class BroadcastMesh:
         self.broadcasts[receiver].publish_message(message, sender)
 
     def start_epoch(self):
-        self.ranking = Ranking(self.profiles, 2000, self.keys)
+        self.trees = BroadcastTrees(self.profiles, 2000, self.keys)
         for node, broadcast in enumerate(self.broadcasts):
             self.network.schedule_event(
-                node, 0, broadcast.handle_finalization, self._create_local_state(node), self.ranking
+                node, 0, broadcast.handle_finalization, self._create_local_state(node), self.trees
             )
         self.network.scheduler.advance_time(1)
 
@@ -95,10 +101,12 @@ def create_mesh(create_overlay_network):
 @pytest.mark.parametrize(("relay_count", "leaf_count"), [(4, 1), (32, 1), (100, 300)])
 def test_each_member_receives_one_copy_from_an_origin_behind_nat(create_mesh, relay_count, leaf_count):
     mesh = create_mesh(relay_count, leaf_count)
+    assert mesh.run_epoch(origin=relay_count) == relay_count + leaf_count  # It has no proven source yet.
+    assert mesh.count_messages(Certificate)[relay_count] <= ROOT_COUNT + MAX_CORE_SIZE
     assert mesh.run_epoch(origin=relay_count) == relay_count + leaf_count
     copy_counts = mesh.count_messages(Certificate)
     assert copy_counts.total() <= relay_count + leaf_count and not mesh.count_messages(BroadcastRequest)
-    assert copy_counts.pop(relay_count) <= MAX_CORE_SIZE and max(copy_counts.values(), default=0) <= MIN_FAN_OUT + 3
+    assert copy_counts.pop(relay_count) <= ROOT_COUNT and max(copy_counts.values(), default=0) <= MAX_COPY_COUNT
 
 
 @pytest.mark.parametrize("leaf_count", [0, 9])
@@ -112,7 +120,9 @@ def test_broadcast_reaches_every_member_although_any_one_relay_is_silent(create_
 
 def test_tree_loses_its_silent_relays_and_survives_new_keys_for_all_nodes(create_mesh):
     mesh = create_mesh(140, 72, 288)
-    mesh.network.silent_nodes = set(random.Random(0).sample(list(mesh.ranking.ranks)[:140], 50))
+    mesh.network.silent_nodes = set(
+        random.Random(0).sample(sorted(mesh.tree.arrival_times, key=mesh.tree.arrival_times.get)[:140], 50)
+    )
     reached_counts = [mesh.run_epoch(origin=499) for _ in range(6)]
     assert reached_counts[0] > 425 and reached_counts[-1] == 500
     assert mesh.count_messages(BroadcastRequest).total() < 50  # A third of the first parents are silent.
@@ -122,18 +132,18 @@ def test_tree_loses_its_silent_relays_and_survives_new_keys_for_all_nodes(create
 
 def test_distant_subscribers_neither_displace_near_ones_nor_raise_the_traffic_of_a_relay(create_mesh):
     mesh = create_mesh(100, 300)
-    ranking = mesh.ranking
-    for sender, relay in itertools.product(list(ranking.ranks)[-100:], ranking.core):
+    for sender, relay in itertools.product(range(300, 400), mesh.tree.roots):
         mesh.deliver_message(sender, relay, BroadcastSubscription(DeliveryMode.PUSH, 1))
     assert mesh.run_epoch(origin=399) == 400
-    assert max(mesh.count_messages(Certificate).values()) <= COPY_FACTOR * (MIN_FAN_OUT + 3)
+    assert max(mesh.count_messages(Certificate).values()) <= COPY_FACTOR * (MAX_COPY_COUNT)
 
 
 def test_false_announcements_cause_few_requests(create_mesh):
     mesh = create_mesh(32)
-    for sender, index in itertools.product(range(1, 32), range(100)):
+    leaf = next(node for node, item in enumerate(mesh.broadcasts) if not item.get_neighbors().subscribers)
+    for sender, index in itertools.product(set(range(32)) - {leaf}, range(100)):
         announcement = Announcement(Topic(Kind.PROPOSE, 1), bytes([index]))
-        mesh.network.schedule_event(0, 0, mesh.deliver_message, sender, 0, announcement)
+        mesh.network.schedule_event(leaf, 0, mesh.deliver_message, sender, leaf, announcement)
     mesh.network.scheduler.advance_time(100)
     assert 0 < mesh.count_messages(BroadcastRequest).total() <= SOURCE_COUNT * MAX_OPEN_ANNOUNCEMENTS
 
@@ -142,7 +152,7 @@ def test_public_nodes_outside_the_core_supply_only_nodes_that_cannot_punch_holes
     mesh = create_mesh(100, 80, 320)
     assert mesh.run_epoch(origin=499) == 500
     copy_counts = mesh.count_messages(Certificate)
-    assert sum(copy_counts[node] for node in range(100) if node not in mesh.ranking.core) <= 80
+    assert sum(copy_counts[node] for node in range(100) if node not in mesh.trees.core) <= 80
 
 
 @pytest.mark.parametrize("origin", [0, 100, 499])
@@ -150,7 +160,7 @@ def test_public_nodes_outside_the_core_supply_only_nodes_that_cannot_punch_holes
 def test_template_of_any_leader_reaches_all_nodes_over_existing_edges(create_mesh, origin, silent_count):
     mesh = create_mesh(100, 80, 320)
     mesh.run_epoch(origin=1)
-    edges, core = mesh.list_edges(), mesh.ranking.core
+    edges, core = mesh.list_edges(), mesh.tree.roots
     edges |= {edge[::-1] for edge in edges} | set(itertools.product(core, core))
     mesh.network.silent_nodes = set(random.Random(0).sample(sorted(set(range(500)) - {origin}), silent_count))
     mesh.start_epoch = lambda: None

@@ -6,7 +6,7 @@ from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUNCHABLE
 from loom_mesh.chain.records import Kind
-from loom_mesh.network.messages import Contribution
+from loom_mesh.network.messages import BroadcastSubscription, Contribution, DeliveryMode
 from loom_mesh.testbed.simulator.config import SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -77,5 +77,5 @@ def test_member_behind_a_symmetric_nat_repeats_a_subscription_that_its_only_sour
     (host,) = (host for host in simulation.hosts if host.link.addressing.is_symmetric)
     (source,) = host.process.core.consensus.broadcast.sources
     broadcast = simulation.hosts[source].process.core.consensus.broadcast
-    del broadcast._subscribers[host.index]
-    assert simulation.run_to_epoch(26) and host.index in broadcast._subscribers
+    broadcast._subscribers.store_subscription(host.index, BroadcastSubscription(DeliveryMode.NONE, 0))
+    assert simulation.run_to_epoch(26) and host.index in broadcast.get_neighbors().subscribers

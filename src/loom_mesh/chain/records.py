@@ -77,7 +77,6 @@ class Kind(IntEnum):
     TIMEOUT = 4
     HEARTBEAT = 5
     CREDIT = 6
-    BODY = 7
     LEAVE = 8
     LATENESS = 12
 

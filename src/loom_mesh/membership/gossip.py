@@ -1,6 +1,6 @@
-"""Spreads single operations to all nodes over the edges of the broadcast tree, so that leaders need no edges.
+"""Spreads single operations to all nodes over their tree of the broadcast, so that leaders need no edges.
 
-An operation climbs from its author to the core, and descends from every node that it passes. Parents and children get
+An operation climbs from its author to the roots, and descends from every node that it passes. Parents and children get
 it pushed. The other neighbors get its id later, and request it if a relay has dropped it.
 
 A node forwards an operation only if it still changes the state after all that the node has forwarded before, so
@@ -13,10 +13,12 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
 from loom_mesh.chain.absence import find_cancelled_misses
+from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.records import (
@@ -46,23 +48,23 @@ from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weigh
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
-from loom_mesh.overlay.bodies import derive_operation_id
+from loom_mesh.overlay.bodies import derive_operation_id, hash_encoded_operation
 from loom_mesh.overlay.broadcast import REQUEST_DELAY_HOPS, REQUEST_TIMEOUT_HOPS, Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
 
 DUPLICATE_EPOCHS = 2  # After this many blocks, a second copy of an operation is a repetition and spreads again.
 GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
 # Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
 TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.0, 1.0, 1 / 6
-HONEST_ROOT_COUNT = 5  # Of eight, if all attackers are public.
+HONEST_ROOT_COUNT = 2
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
-MAX_OMISSION_COUNT = 3  # A parent is replaced once other sources have supplied this many more operations than it.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about one announcement per epoch.
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 MAX_SPREAD_EPOCHS = 0.5  # Bounds the time for which a leader holds an operation before it names it.
@@ -74,12 +76,19 @@ RemovalOperation = Attendance | Absence | Departure  # They lower the quorum, so
 @dataclass
 class _Forwarded:
     operation: Operation
+    byte_count: int
     epoch: int
     time: float
     is_climbing: bool
     holders: set[int | None]  # The peers that have sent, received or announced it.
     informed: set[int] = field(default_factory=set)  # They got its id, and may request it once.
-    is_pending: bool = True  # No known block makes it redundant.
+
+
+class _Pending(NamedTuple):
+    """The forwarded operations that no known block makes redundant."""
+
+    editor: StateEditor  # The pending state with these operations.
+    operation_ids: set[bytes]
 
 
 class _Quota:
@@ -118,7 +127,7 @@ class OperationGossip:
         self._forwarded: dict[bytes, _Forwarded] = {}  # By id.
         self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
         self._scheme = FailureCounter(local.rules.scheme)
-        self._editor: StateEditor | None = None  # The pending state with the forwarded operations.
+        self._pending: _Pending | None = None  # Computed on demand.
         self._quotas = defaultdict[bool, _Quota](_Quota)  # By whether they are for `RemovalOperation`.
         self._climbing_quotas, self._uploaded_bytes = defaultdict[bool, _Quota](_Quota), 0
         self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
@@ -126,27 +135,26 @@ class OperationGossip:
         self._offer_counts: Counter[int] = Counter()
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
-        self._omission_count = self._routine_bytes = self._surplus_request_count = 0
+        self._routine_bytes = self._surplus_request_count = 0
         self.routine_rate = RoutineRate(local.plan.body_bytes)
 
     def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
-        self._local, self._editor, now = local, None, self._outbox.time()
+        self._local, self._pending, now = local, None, self._outbox.time()
         self.routine_rate.record_epoch(
             self._routine_bytes, self._quotas[False].count_bytes(), len(local.state.registry)
         )
         self._quotas.clear()
         self._climbing_quotas.clear()
         if has_failed_round:
-            self._get_editor()
-            for item in self._forwarded.values():
-                if item.is_pending and not isinstance(item.operation, RemovalOperation):
+            for item in self._list_pending_items():
+                if not isinstance(item.operation, RemovalOperation):
                     item.epoch += 1
-                    self._charge_quotas(item.operation, item.is_climbing)
+                    self._charge_quotas(item)
         first_epoch = local.state.epoch - RETAINED_EPOCH_COUNT
         self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
         self._waiting.handle_finalization()
-        self._editor, self._uploaded_bytes, self._routine_bytes, self._surplus_request_count = None, 0, 0, 0
+        self._pending, self._uploaded_bytes, self._routine_bytes, self._surplus_request_count = None, 0, 0, 0
         self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
         self._forgers.clear()
         self._offer_counts.clear()
@@ -154,7 +162,7 @@ class OperationGossip:
 
     def reconsider_operations(self) -> None:
         """The pending state or the quota has changed. Forward the waiting operations that fit now, in a drawn order."""
-        self._editor = None
+        self._pending = None
         self._waiting.shuffle_senders(self._random)
         senders = {operation: key for key, operation in self._waiting.iterate_operations()}
         for operation in sort_by_priority(self._get_pending_state(), list(senders)) if senders else ():
@@ -202,7 +210,7 @@ class OperationGossip:
             self._waiting.add_operation(sender_key, operation)
 
     def handle_announcement(self, sender: int, announcement: OperationAnnouncement) -> None:
-        neighbors = self._broadcast.get_neighbors()
+        neighbors = self._get_neighbors()
         if sender not in (*neighbors.sources, *neighbors.subscribers, *neighbors.substitutes):
             return
         for operation_id in announcement.operation_ids:
@@ -218,32 +226,36 @@ class OperationGossip:
             if (item.is_climbing or self._has_upload_room()) and sender in item.informed and sender not in item.holders:
                 self._push_operation(item, [sender])
 
+    def _get_neighbors(self) -> Neighbors:
+        return self._broadcast.get_neighbors(Stream.OPERATIONS)
+
     def _has_upload_room(self) -> bool:
-        return (
-            self._uploaded_bytes < UPLOAD_FACTOR * self._broadcast.get_neighbors().fan_out * self._local.plan.body_bytes
-        )
+        return self._uploaded_bytes < UPLOAD_FACTOR * self._get_neighbors().fan_out * self._local.plan.body_bytes
 
     def _compute_climbing_quota(self) -> float:
-        neighbors, local = self._broadcast.get_neighbors(), self._local
-        if local.node_id in neighbors.core:
-            return ROOTS_CLIMBING_QUOTA / min(len(neighbors.core), HONEST_ROOT_COUNT)
+        neighbors, local = self._get_neighbors(), self._local
+        if local.node_id in neighbors.roots:
+            return ROOTS_CLIMBING_QUOTA / min(len(neighbors.roots), HONEST_ROOT_COUNT)
         return max(MIN_CLIMBING_QUOTA, ROOTS_CLIMBING_QUOTA * (1 + len(neighbors.children)) / len(local.state.registry))
 
-    def _get_editor(self) -> StateEditor:
-        """A new editor updates `is_pending` of the forwarded operations."""
-        if self._editor is None:
-            state, items = self._get_pending_state(), {item.operation: item for item in self._forwarded.values()}
-            self._editor = StateEditor(self._local.rules.genesis, self._scheme, state)
-            for operation in sort_by_priority(state, list(items)):
-                items[operation].is_pending = self._editor.apply_operation(operation)
-        return self._editor
+    def _get_pending(self) -> _Pending:
+        if self._pending is None:
+            state, ids = self._get_pending_state(), {item.operation: key for key, item in self._forwarded.items()}
+            editor = StateEditor(self._local.rules.genesis, self._scheme, state)
+            applied = filter(editor.apply_operation, sort_by_priority(state, list(ids)))
+            self._pending = _Pending(editor, {ids[operation] for operation in applied})
+        return self._pending
+
+    def _list_pending_items(self) -> list[_Forwarded]:
+        ids = self._get_pending().operation_ids
+        return [item for key, item in self._forwarded.items() if key in ids]
 
     def _apply_operation(self, sender_key: bytes, operation: Operation) -> bool:
         """The forwarded operations must not block one that a leader would prefer, such as a later Attendance."""
         failure_count, state = self._scheme.failure_count, self._get_pending_state()
-        if self._get_editor().apply_operation(operation):
+        if self._get_pending().editor.apply_operation(operation):
             return True
-        pending = (item.operation for item in self._forwarded.values() if item.is_pending)
+        pending = (item.operation for item in self._list_pending_items())
         order = sort_by_priority(state, [*(item for item in pending if type(item) is type(operation)), operation])
         is_preferred = order[-1] != operation and self._scheme.failure_count == failure_count
         if not is_preferred or self._reordering_counts[sender_key] >= MAX_REORDERING_COUNT:
@@ -251,31 +263,34 @@ class OperationGossip:
         self._reordering_counts[sender_key] += 1
         editor = StateEditor(self._local.rules.genesis, self._scheme, state)
         is_applied = list(map(editor.apply_operation, order[: order.index(operation) + 1]))[-1]
-        self._editor = None if is_applied else self._editor
+        self._pending = None if is_applied else self._pending
         return is_applied
 
     def _is_above(self, node_id: int | None) -> bool:
-        neighbors = self._broadcast.get_neighbors()
-        return node_id in (neighbors.core if self._local.node_id in neighbors.core else neighbors.sources)
+        neighbors = self._get_neighbors()
+        return node_id in neighbors.parents or (node_id in neighbors.sources and node_id not in neighbors.subscribers)
 
     def _forward_operation(self, sender_key: bytes, operation: Operation) -> bool:
         """Return False if `operation` has to wait."""
         if sender_key in self._forgers:
             return True
-        local, known = self._local, self._forwarded.get(derive_operation_id(operation))
-        sender = local.state.find_node_id(sender_key)
+        local, operation_id = self._local, hash_encoded_operation(data := msgspec.msgpack.encode(operation))
+        known, sender = self._forwarded.get(operation_id), local.state.find_node_id(sender_key)
         if known and local.state.epoch < known.epoch + DUPLICATE_EPOCHS:
             self._record_duplicate(known, sender)
         elif not self._has_recent_version(operation):
             operation_class = _classify_operation(self._get_pending_state(), operation)
-            quotas = self._list_quotas(isinstance(operation, RemovalOperation), not self._is_above(sender))
+            is_climbing = not self._is_above(sender)
+            quotas = self._list_quotas(isinstance(operation, RemovalOperation), is_climbing)
             if not all(quota.has_room(operation_class, share * local.plan.body_bytes) for quota, share in quotas):
                 return False
-            self._get_editor()
-            failure_count = self._scheme.failure_count
-            if known.is_pending if known else self._apply_operation(sender_key, operation):
-                self._charge_quotas(operation, not self._is_above(sender))
-                self._spread_operation(operation, sender, operation_class == SUSPECT_CLASS and sender == local.node_id)
+            pending_ids, failure_count = self._get_pending().operation_ids, self._scheme.failure_count
+            if operation_id in pending_ids if known else self._apply_operation(sender_key, operation):
+                pending_ids.add(operation_id)
+                item = _Forwarded(operation, len(data), local.state.epoch, self._outbox.time(), is_climbing, {sender})
+                self._charge_quotas(item)
+                is_urgent = operation_class == SUSPECT_CLASS and sender == local.node_id
+                self._spread_operation(operation_id, item, sender, is_urgent)
             elif self._scheme.failure_count > failure_count and sender != local.node_id:
                 self._forgers.add(sender_key)
                 self._waiting.remove_sender(sender_key)
@@ -288,43 +303,37 @@ class OperationGossip:
         climbing = [(self._climbing_quotas[is_removal], self._compute_climbing_quota())] if is_climbing else []
         return [(self._quotas[is_removal], TOTAL_QUOTA), *climbing]
 
-    def _charge_quotas(self, operation: Operation, is_climbing: bool) -> None:
-        byte_count, state = len(msgspec.msgpack.encode(operation)), self._get_pending_state()
-        for quota, _ in self._list_quotas(isinstance(operation, RemovalOperation), is_climbing):
+    def _charge_quotas(self, item: _Forwarded) -> None:
+        operation, byte_count, state = item.operation, item.byte_count, self._get_pending_state()
+        for quota, _ in self._list_quotas(isinstance(operation, RemovalOperation), item.is_climbing):
             quota.add_bytes(_classify_operation(state, operation), byte_count)
         self._routine_bytes += round(byte_count * compute_routine_weight(state, operation))
 
     def _record_duplicate(self, item: _Forwarded, sender: int | None) -> None:
         """A hostile source could pass an operation only downward, so that its author's own copy would not climb."""
         item.holders.add(sender)
-        if not (item.is_climbing or self._is_above(sender) or sender in self._broadcast.get_neighbors().subscribers):
+        if not (item.is_climbing or self._is_above(sender) or sender in self._get_neighbors().subscribers):
             item.is_climbing = True
             self._schedule_announcements([True])
 
-    def _spread_operation(self, operation: Operation, sender: int | None, is_urgent: bool) -> None:
-        operation_id, neighbors = derive_operation_id(operation), self._broadcast.get_neighbors()
-        holders: set[int | None] = {sender, *(node for node, ids in self._offers.items() if operation_id in ids)}
-        item = _Forwarded(operation, self._local.state.epoch, self._outbox.time(), not self._is_above(sender), holders)
+    def _spread_operation(self, operation_id: bytes, item: _Forwarded, sender: int | None, is_urgent: bool) -> None:
+        neighbors = self._get_neighbors()
+        item.holders.update(node for node, ids in self._offers.items() if operation_id in ids)
         self._forwarded[operation_id] = item
         if item.is_climbing:
             self._push_operation(item, neighbors.parents, is_urgent)
-        elif sender is not None:
-            self._record_delivery(sender, operation_id in self._request_deadlines)
         if self._has_upload_room():
             self._push_operation(item, neighbors.children)
+        if sender is not None:
+            self._broadcast.record_operation(sender, operation_id in self._request_deadlines)
         self._schedule_announcements()
 
     def _has_recent_version(self, operation: Operation) -> bool:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
         if not isinstance(operation, Presence | Receipt):
             return False
-        self._get_editor()
         epoch, subject = self._local.state.epoch, get_subject(operation)
-        recent = [
-            item.operation
-            for item in self._forwarded.values()
-            if item.is_pending and epoch < item.epoch + DUPLICATE_EPOCHS
-        ]
+        recent = [item.operation for item in self._list_pending_items() if epoch < item.epoch + DUPLICATE_EPOCHS]
         if isinstance(operation, Presence):
             return any(isinstance(item, Presence) and item.node_id == operation.node_id for item in recent)
         return not needs_prompt_credit(self._local.state) and any(
@@ -338,19 +347,13 @@ class OperationGossip:
         priority = Priority.CONTROL if isinstance(item.operation, QuorumOperation) else Priority.GOSSIP
         receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
         item.holders.update(receivers)
-        self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + len(msgspec.msgpack.encode(message)))
+        self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count)
         self._outbox.send_message(
             receivers, message, TrafficAccount.MEMBERSHIP, Priority.LIVENESS if is_urgent else priority
         )
 
-    def _record_delivery(self, source: int, is_requested: bool) -> None:
-        self._omission_count = max(0, self._omission_count + (1 if is_requested else -1))
-        if self._omission_count >= MAX_OMISSION_COUNT:
-            self._omission_count = 0
-            self._broadcast.replace_parent(source)
-
     def _get_announcement_age(self, is_upward: bool) -> float:
-        """By then, a source has usually received the operation from the core, and a subscriber from its parent."""
+        """By then, a source has usually received the operation from a root, and a subscriber from its parent."""
         return (1 if is_upward else 2) * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
 
     def _schedule_announcements(self, directions: Iterable[bool] = (True, False)) -> None:
@@ -360,20 +363,19 @@ class OperationGossip:
             self._timers.schedule(is_upward, max(batch_seconds, self._get_announcement_age(is_upward)), send)
 
     def _send_announcements(self, is_upward: bool) -> None:
-        neighbors = self._broadcast.get_neighbors()
+        neighbors = self._get_neighbors()
         max_time = self._outbox.time() - AGE_TOLERANCE * self._get_announcement_age(is_upward)
         node_ids = neighbors.sources if is_upward else (*neighbors.subscribers, *neighbors.substitutes)
         items = {key: item for key, item in self._forwarded.items() if item.is_climbing or not is_upward}
         if any(item.time > max_time for item in items.values()):
             items = {key: item for key, item in items.items() if item.time <= max_time}
             self._schedule_announcements([is_upward])
-        if node_ids and items:
-            self._get_editor()
+        pending_ids = self._get_pending().operation_ids if node_ids and items else ()
         for node_id in node_ids:
             ids = [
                 key
                 for key, item in items.items()
-                if item.is_pending and node_id not in item.holders and node_id not in item.informed
+                if key in pending_ids and node_id not in item.holders and node_id not in item.informed
             ][:MAX_OPERATION_ID_COUNT]
             for operation_id in ids:
                 items[operation_id].informed.add(node_id)
@@ -388,8 +390,9 @@ class OperationGossip:
 
     def _send_request(self, node_id: int) -> None:
         """Request each operation from one announcer at a time, and from each at most once."""
-        now, known_ids = self._outbox.time(), set(map(derive_operation_id, self.list_operations()))
-        offered = [key for key in self._offers.pop(node_id) if key not in known_ids]
+        now, offered = self._outbox.time(), [key for key in self._offers.pop(node_id) if key not in self._forwarded]
+        waiting_ids = {derive_operation_id(item) for _, item in self._waiting.iterate_operations()} if offered else ()
+        offered = [key for key in offered if key not in waiting_ids]
         if any(
             quota.count_bytes() >= share * self._local.plan.body_bytes
             for quota, share in self._list_quotas(False, not self._is_above(node_id))

@@ -245,6 +245,7 @@ class BroadcastSubscription(Record, frozen=True, tag=22):
 
     mode: DeliveryMode
     epoch: Index
+    operation_mode: DeliveryMode = DeliveryMode.NONE
 
 
 class BroadcastRequest(Record, frozen=True, tag=23):

@@ -45,7 +45,11 @@ class BodyCompleted(Effect):
 
 def derive_operation_id(operation: Operation, salt: bytes = b"") -> bytes:
     """An outline uses its body's digest as `salt`, so that no author can prepare two operations with one id."""
-    return hash_bytes(salt + msgspec.msgpack.encode(operation))[:OPERATION_ID_BYTES]
+    return hash_encoded_operation(msgspec.msgpack.encode(operation), salt)
+
+
+def hash_encoded_operation(data: bytes, salt: bytes = b"") -> bytes:
+    return hash_bytes(salt + data)[:OPERATION_ID_BYTES]
 
 
 @dataclass
@@ -184,7 +188,7 @@ class BodyTransfer:
         if named.reply_counts[node_id, operation_id] >= MAX_REPLY_COUNT:
             return
         neighbors = self._get_neighbors()
-        if node_id not in (*neighbors.core, *neighbors.sources, *neighbors.children):
+        if node_id not in (*neighbors.roots, *neighbors.sources, *neighbors.children):
             if named.stranger_bytes >= STRANGER_COPY_COUNT * self._local.plan.body_bytes:
                 return
             named.stranger_bytes += len(msgspec.msgpack.encode(message))

@@ -1,12 +1,10 @@
 """Spreads proposals and certificates over a tree of subscriptions that repairs itself, as in Plumtree.
 
-Every node subscribes to a few nodes of lower rank in the `Ranking`, its sources: the nearest ones, and one that it
-draws anew from time to time. One of them, its parent, pushes each message, and the others announce it. A source that is
-faster than the parent replaces it, and one that stays silent is replaced. The tree thus loses its hostile and slow
-relays within a few epochs.
+Every node subscribes to a few `Sources`. One of them, its parent, pushes each message, and the others announce it. The
+edges start as those of `BroadcastTrees`, and lose their hostile and slow relays within a few epochs.
 
-Any node can be an origin. A message that no source has sent climbs the same edges to the core, so leaders open no path.
-The origins of certificates change seldom, so they keep paths to the core and save the climb.
+Any node can be an origin. A message that no parent has sent climbs the same edges to the roots, so leaders open no
+path. The origins of certificates change seldom, so they keep paths to the roots and save the climb.
 """
 
 import functools
@@ -16,7 +14,10 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
+import msgspec
+
 from loom_mesh.chain.beacon import shuffle_nodes
+from loom_mesh.chain.broadcast_trees import BroadcastTrees, Stream
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.network.budget import TrafficAccount
@@ -28,30 +29,23 @@ from loom_mesh.network.messages import (
     BroadcastMessage,
     BroadcastRequest,
     BroadcastSubscription,
-    DeliveryMode,
     Message,
     Proposal,
 )
+from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.overlay.bodies import BodyTransfer
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.peers import DeclarePeers
-from loom_mesh.overlay.ranking import MIN_FAN_OUT, Ranking
+from loom_mesh.overlay.sources import SOURCE_COUNT as SOURCE_COUNT
+from loom_mesh.overlay.sources import Sources
+from loom_mesh.overlay.subscribers import COPY_FACTOR, Subscribers
 from loom_mesh.overlay.timers import Timers
 
-DIRECT_VIEW = 2  # From this view on, a leader relies on no climb.
+DIRECT_VIEW = 2  # From this view on, an origin also sends to the core, and so relies on no climb and no root.
 WIDE_CORE_VIEW = 6  # After so many failed views, the whole core may be silent.
-ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths to the core.
-DRAWN_SOURCE_EPOCHS = 16
-SOURCE_COUNT = 3
-CANDIDATE_COUNT = 8  # The nearest relays, from which a node selects new sources.
-MAX_FAILED_SOURCE_COUNT = 8
-# Limits of a relay, in multiples of the fan-out.
-PUSH_FACTOR = 1.5
-COPY_FACTOR = 2.5
-SUBSCRIBER_FACTOR = 8
-PROMOTION_COUNT = 3  # Consecutive messages that a source must announce before the parent delivers them.
+ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths to the roots.
 REQUEST_DELAY_HOPS = 1.5
 REQUEST_TIMEOUT_HOPS = 4
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
@@ -82,151 +76,141 @@ class _HeldMessage:
     late_subscribers: set[int] = field(default_factory=set)
 
 
+@dataclass
+class _MissingMessage:
+    announcers: list[int] = field(default_factory=list)
+    asked_nodes: set[int] = field(default_factory=set)
+
+
 class Broadcast:
     def __init__(
         self,
         outbox: Outbox,
         local: LocalState,
-        ranking: Ranking,
+        trees: BroadcastTrees,
         list_extra_receivers: Callable[[], Sequence[int]] = tuple,
     ) -> None:
         self._list_extra_receivers = list_extra_receivers
         self._outbox, self._timers = outbox, Timers(outbox)
-        self._local, self._ranking = local, ranking
-        self._messages: dict[Announcement, _HeldMessage] = {}
-        self._subscribers: dict[int, DeliveryMode] = {}  # The nearest first.
-        self._announcers: dict[Announcement, list[int]] = {}  # Of the messages that have not arrived.
-        self._failed_sources: deque[int] = deque(maxlen=MAX_FAILED_SOURCE_COUNT)
-        self._active_sources: set[int] = set()  # Those that sent anything in this epoch.
-        self._overtaken_sources: set[int] = set()  # Former parents that have delivered nothing since.
-        self._first_announcers: deque[int | None] = deque(maxlen=PROMOTION_COUNT)
-        self._unanswered_sources: set[int] = set()  # They have delivered nothing since a request.
-        self._sent_modes: dict[int, DeliveryMode] = {}
-        self._deliveries: deque[tuple[Announcement, int]] = deque(maxlen=MAX_OPEN_ANNOUNCEMENTS)
-        self._parent: int | None = None
-        self._drawn_source: int | None = None
+        self._local, self._trees, self._tree = local, trees, trees.trees[Stream.CONSENSUS]
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
-        self._has_proven_source = False  # One has delivered in the previous epoch.
+        self._sources, self._subscribers = (
+            Sources(outbox, local, trees, self._random),
+            Subscribers(local.node_id, trees),
+        )
+        self._messages: dict[Announcement, _HeldMessage] = {}
+        self._missing: dict[Announcement, _MissingMessage] = {}
+        self._deliveries: deque[tuple[Announcement, int]] = deque(maxlen=MAX_OPEN_ANNOUNCEMENTS)
         self._origin_epoch = -math.inf  # Of the latest certificate that this node has created.
-        self.sources: list[int] = []
-        self.bodies = BodyTransfer(outbox, local, self.get_neighbors, self._demote_parent)
+        self._copy_seconds = 0.0  # For the latest certificate, at the planned rate.
+        self.bodies = BodyTransfer(outbox, local, self.get_neighbors, self._sources.demote_parent)
 
-    def get_neighbors(self) -> Neighbors:
-        substitutes, subscribers = self._list_extra_receivers(), list(self._subscribers)
-        children = list(dict.fromkeys([*self._list_children(), *substitutes]))
-        core, fan_out = self._ranking.core, self._get_limit(1)
-        return Neighbors(core, self._list_parents(), self.sources, children, subscribers, substitutes, fan_out)
+    @property
+    def sources(self) -> list[int]:
+        return self._sources.nodes
 
-    def replace_parent(self, source: int) -> None:
-        """`source` supplies what the parent omits."""
-        if source in self.sources and source != self._parent:
-            if self._parent is not None:
-                self._overtaken_sources.add(self._parent)
-            self._set_sources(self.sources, source)
+    def get_neighbors(self, stream: Stream = Stream.CONSENSUS) -> Neighbors:
+        substitutes, subscribers = self._list_extra_receivers(), self._subscribers
+        return Neighbors(
+            roots=self._trees.trees[stream].roots,
+            parents=self._sources.list_parents(stream),
+            sources=self.sources,
+            children=list(dict.fromkeys([*subscribers.children[stream], *substitutes])),
+            subscribers=subscribers.nodes[stream],
+            substitutes=substitutes,
+            fan_out=subscribers.get_limit(stream, 1),
+        )
 
-    def _demote_parent(self, node_id: int) -> None:
-        others = (node for node in self.sources if node != node_id and node not in self._overtaken_sources)
-        if node_id == self._parent and (source := next(others, None)) is not None:
-            self.replace_parent(source)
-
-    def handle_finalization(self, local: LocalState, ranking: Ranking) -> None:
-        """Replace the sources that were silent or are no longer near."""
-        self._local, self._ranking = local, ranking
+    def handle_finalization(self, local: LocalState, trees: BroadcastTrees) -> None:
+        self._local, self._trees, self._tree, epoch = local, trees, trees.trees[Stream.CONSENSUS], local.state.epoch
         self.bodies.handle_finalization(local)
-        epoch = local.state.epoch
-        self._active_sources -= self._unanswered_sources
-        self._unanswered_sources.clear()
-        self._failed_sources.extend(node for node in self.sources if node not in self._active_sources)
         self._messages = {item: held for item, held in self._messages.items() if item.topic.epoch >= epoch}
-        self._announcers = {item: nodes for item, nodes in self._announcers.items() if item.topic.epoch > epoch}
-        self._subscribers = {node: mode for node, mode in self._subscribers.items() if node in ranking.ranks}
-        self._sort_subscribers()
-        sources = self._select_sources()
-        proven_sources = [node for node in sources if node in self._active_sources]
-        if not proven_sources and self._parent in self._active_sources and self._parent in ranking.ranks:
-            sources.append(self._parent)  # All new sources may be silent.
-        parent = self._parent if self._parent in sources else next(iter(proven_sources + sources), None)
-        self._has_proven_source = not self._active_sources.isdisjoint(sources)
-        self._active_sources.clear()
-        self._overtaken_sources.intersection_update(sources)
-        self._set_sources(sources, parent)
-        needs_core = local.node_id in ranking.core or epoch < self._origin_epoch + ORIGIN_EPOCH_COUNT
-        self._outbox.emit(DeclarePeers("broadcast", [*sources, *(ranking.core if needs_core else ())]))
+        self._missing = {item: missing for item, missing in self._missing.items() if item.topic.epoch > epoch}
+        self._subscribers.update_trees(local.node_id, trees)
+        self._sources.handle_finalization(local, trees)
+        roots = self._list_connectable_roots() if epoch < self._origin_epoch + ORIGIN_EPOCH_COUNT else []
+        self._outbox.emit(DeclarePeers("broadcast", [*self._sources.list_needed_peers(), *roots]))
 
     def renew_subscription(self, attempt: int) -> None:
-        """Subscribe again to one source, which may have restarted and forgotten this node."""
-        self._send_subscriptions(self.sources[attempt % min(SOURCE_COUNT, len(self.sources) or 1) :][:1])
+        self._sources.renew_subscription(attempt)
+
+    def record_operation(self, sender: int, is_requested: bool) -> None:
+        """`sender` was the first to deliver an operation."""
+        self._sources.record_delivery(Stream.OPERATIONS, sender, is_requested)
 
     def publish_message(self, message: BroadcastMessage, sender: int | None = None) -> None:
         """Pass on a message that this node has verified or, without `sender`, created."""
-        announcement, ranking = create_announcement(message), self._ranking
+        announcement, neighbors, node_id = create_announcement(message), self.get_neighbors(), self._local.node_id
         if announcement in self._messages:
             return
-        if not isinstance(message, Certificate):
+        announcers = self._missing.pop(announcement, _MissingMessage()).announcers
+        self._timers.cancel(announcement)
+        if isinstance(message, Certificate):
+            self._record_certificate(message, sender, sender in announcers)
+        else:
             topic, digest = (
                 announcement.topic,
                 (message.block if isinstance(message, Proposal) else message).body_digest,
             )
             self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
-        announcers = self._announcers.pop(announcement, [])
-        self._timers.cancel(announcement)
-        holders = {self._local.node_id, sender, *announcers}
-        upward = [node for node in self._list_upward_receivers(message, sender) if node not in holders]
-        downward = [node for node in self.get_neighbors().children if node not in holders.union(upward)]
-        self._messages[announcement] = _HeldMessage(message, set(downward))
-        self._send_message([*upward, *downward], message)
-        is_descending = sender == self._parent and self._local.node_id not in ranking.core
-        informed = [*self._subscribers, *(() if is_descending else self.sources)]
-        self._send_message([node for node in informed if node not in holders.union(upward, downward)], announcement)
-        if sender is not None and sender == self._parent:
-            self._promote_faster_source(announcers)
-        elif sender is not None and not (
-            announcers or sender in self.sources or sender in self._subscribers or self._local.node_id in ranking.core
-        ):
-            self._set_sources([*self.sources[:SOURCE_COUNT], sender], sender)  # All other sources have been silent.
+        holders = {node_id, sender, *announcers}
+        is_repair = sender in announcers and sender in neighbors.sources
+        upward = [] if is_repair else self._list_upward_receivers(message, sender, neighbors)
+        receivers = [node for node in dict.fromkeys([*upward, *neighbors.children]) if node not in holders]
+        self._messages[announcement] = _HeldMessage(message, set(receivers).difference(upward))
+        self._send_message(receivers, message)
+        is_descending = sender in neighbors.parents and node_id not in neighbors.roots
+        # Holders among the subscribers get it too, since they replace a source that is silent.
+        informed = [*neighbors.subscribers, *(node for node in self.sources if not (is_descending or node in holders))]
+        self._send_message([node for node in informed if node not in receivers], announcement)
+        is_entry = node_id in neighbors.roots or node_id in self._trees.core
+        if sender is not None and not (announcers or is_entry or sender in (*self.sources, *neighbors.subscribers)):
+            self._sources.adopt_source(sender)
 
-    def _list_upward_receivers(self, message: BroadcastMessage, sender: int | None) -> list[int]:
-        ranking, topic, is_certificate = (
-            self._ranking,
-            create_announcement(message).topic,
-            isinstance(message, Certificate),
-        )
+    def _record_certificate(self, certificate: Certificate, sender: int | None, is_requested: bool) -> None:
+        """A proposal reaches the subtrees on its climb early, which says nothing about their relays."""
+        byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(certificate)), self._local.plan.datagram_bytes)
+        self._copy_seconds = byte_count / self._local.timing.uplink_bytes_per_second
+        if sender is None:
+            self._origin_epoch = certificate.topic.epoch
+        else:
+            self._sources.record_delivery(Stream.CONSENSUS, sender, is_requested)
+
+    def _list_connectable_roots(self) -> list[int]:
+        node_id = self._local.node_id
+        return [node for node in self._tree.roots if node_id is not None and self._tree.can_connect(node_id, node)]
+
+    def _list_upward_receivers(self, message: BroadcastMessage, sender: int | None, neighbors: Neighbors) -> list[int]:
+        view, is_certificate = create_announcement(message).topic.index, isinstance(message, Certificate)
         if sender is not None:
-            is_root = self._local.node_id in ranking.core
-            if sender in (ranking.core if is_root else self.sources):
-                return []
-            return [] if is_root and is_certificate else self._list_parents()
-        receivers = [] if is_certificate else [*self._list_parents(), *self.sources]
-        if is_certificate or topic.index >= DIRECT_VIEW or not self._has_proven_source:
-            roots = ranking.public_nodes[: len(ranking.core) * (1 if topic.index < WIDE_CORE_VIEW else 2)]
-            receivers += shuffle_nodes(roots, self._local.node_id)  # Several origins start with different ones.
-        if is_certificate:
-            self._origin_epoch = topic.epoch
-        return list(dict.fromkeys(receivers))
-
-    def _list_parents(self) -> list[int]:
-        if self._local.node_id in self._ranking.core:
-            return [node for node in self._ranking.core if node != self._local.node_id]
-        return [] if self._parent is None else [self._parent]
+            is_complete = sender in neighbors.parents or (is_certificate and self._local.node_id in neighbors.roots)
+            return [] if is_complete else list(neighbors.parents)
+        is_direct = view >= DIRECT_VIEW or not self._sources.has_proven_source
+        roots = self._list_connectable_roots() if is_certificate or is_direct else []
+        core = self._trees.public_nodes[: len(self._trees.core) * (1 if view < WIDE_CORE_VIEW else 2)]
+        return [
+            *(() if is_certificate else (*neighbors.parents, *neighbors.sources)),
+            # Several origins start with different ones.
+            *shuffle_nodes(roots, self._local.node_id),
+            *shuffle_nodes(core if is_direct or (is_certificate and not roots) else [], self._local.node_id),
+        ]
 
     def record_delivery(self, sender: int, message: BroadcastMessage) -> None:
         """`message` is not verified yet, and may be too early or too late for that."""
         if sender in self.sources:
-            # A message that has climbed reaches some subtrees early, which says nothing about their relays.
-            is_requested = sender in self._unanswered_sources and create_announcement(message) in self._announcers
-            if is_requested and isinstance(message, Certificate):
-                self.replace_parent(sender)
-            self._active_sources.add(sender)
-            self._overtaken_sources.discard(sender)
-            self._unanswered_sources.discard(sender)
+            self._sources.record_activity(sender)
+            self._sources.unanswered_nodes.discard(sender)
             self._deliveries.append((create_announcement(message), sender))
 
     def remove_source(self, node_id: int) -> None:
         """`node_id` has sent an invalid message, so what it delivered is requested from others."""
-        self._unanswered_sources.add(node_id)
+        self._sources.unanswered_nodes.add(node_id)
+        self._sources.demote_parent(node_id)
         for delivery in [delivery for delivery in self._deliveries if delivery[1] == node_id]:
             self._deliveries.remove(delivery)
-            self._schedule_request(delivery[0], [node_id], 0)
+            if missing := self._missing.get(delivery[0]):
+                missing.asked_nodes.add(node_id)
+                self._schedule_request(delivery[0], 0)
 
     def handle_message(
         self, sender: int, message: Announcement | BroadcastRequest | BroadcastSubscription | BodyRequest
@@ -244,134 +228,60 @@ class Broadcast:
     def _send_message(self, node_ids: Iterable[int], message: Message) -> None:
         self._outbox.send_message(node_ids, message, TrafficAccount.CONSENSUS)
 
-    # As a relay
-
-    def _get_limit(self, factor: float) -> int:
-        return math.ceil(factor * max(MIN_FAN_OUT, self._ranking.count_children(self._local.node_id)))
-
-    def _list_children(self) -> list[int]:
-        children = [node for node, mode in self._subscribers.items() if mode == DeliveryMode.PUSH]
-        return children[: self._get_limit(PUSH_FACTOR)]
-
-    def _sort_subscribers(self) -> None:
-        """The nearest are served first, so hostile nodes cannot displace those that depend on this relay."""
-        node_id = self._local.node_id or 0
-        items = sorted(self._subscribers.items(), key=lambda item: self._ranking.measure_distance(item[0], node_id))
-        self._subscribers = dict(items[: self._get_limit(SUBSCRIBER_FACTOR)])
-
     def _handle_subscription(self, sender: int, subscription: BroadcastSubscription) -> None:
-        is_new = self._subscribers.pop(sender, None) is None
-        if subscription.mode != DeliveryMode.NONE:
-            self._subscribers[sender] = subscription.mode
-            self._sort_subscribers()
-        for announcement, held in self._messages.items() if is_new and sender in self._subscribers else ():
+        is_new = self._subscribers.store_subscription(sender, subscription)
+        for announcement, held in self._messages.items() if is_new else ():
             if announcement.topic.epoch >= subscription.epoch and sender not in held.receivers | held.late_subscribers:
                 held.late_subscribers.add(sender)
                 self._send_message([sender], announcement)
 
     def _handle_request(self, sender: int, topic: Topic) -> None:
         held = next((held for item, held in reversed(self._messages.items()) if item.topic == topic), None)
-        has_capacity = held and len(held.receivers) < self._get_limit(COPY_FACTOR)
-        if (
-            held
-            and (sender in self.sources or (has_capacity and sender in self._subscribers))
-            and sender not in held.receivers
-        ):
+        if held is None or sender in held.receivers:
+            return
+        has_capacity = len(held.receivers) < self._subscribers.get_limit(Stream.CONSENSUS, COPY_FACTOR)
+        if sender in self.sources or (has_capacity and sender in self._subscribers.nodes[Stream.CONSENSUS]):
             held.receivers.add(sender)
             self._send_message([sender], held.message)
 
-    # As a subscriber
-
-    def _list_candidates(self) -> list[int]:
-        """Return the nearest relays. Failed ones are tried again, the oldest first, when too few others exist."""
-        node_id = self._local.node_id
-        if node_id is None or node_id not in self._ranking.ranks:
-            return []
-        nearest = self._ranking.list_nearest_sources(node_id, CANDIDATE_COUNT + MAX_FAILED_SOURCE_COUNT)
-        while self._failed_sources and len(set(nearest).difference(self._failed_sources)) < SOURCE_COUNT:
-            self._failed_sources.popleft()
-        return [node for node in nearest if node not in self._failed_sources][:CANDIDATE_COUNT]
-
-    def _select_sources(self) -> list[int]:
-        """Keep the working sources, and fill up with the nearest. The last one is drawn."""
-        node_id, ranking, candidates = self._local.node_id, self._ranking, self._list_candidates()
-        if node_id is None or not candidates:
-            return []
-        drawn = self._drawn_source
-        is_due = (self._local.state.epoch + node_id) % DRAWN_SOURCE_EPOCHS == 0 or node_id in ranking.core
-        if drawn is None or is_due or drawn in self._failed_sources or not ranking.can_connect(node_id, drawn):
-            drawn = ranking.draw_source(node_id, self._random)
-        kept = [
-            node
-            for node in self.sources
-            if node in candidates or (node not in self._failed_sources and ranking.is_within_drift(node_id, node))
-        ]
-        if node_id in ranking.core:
-            kept = []
-        elif self._drawn_source in kept:
-            kept.remove(self._drawn_source)
-        nearest = list(dict.fromkeys([*kept, *candidates]))
-        is_usable = drawn not in self._failed_sources and drawn not in nearest[: SOURCE_COUNT - 1]
-        self._drawn_source = drawn if is_usable else None
-        if self._drawn_source is None:
-            return nearest[:SOURCE_COUNT]
-        return [*nearest[: SOURCE_COUNT - 1], self._drawn_source]
-
-    def _get_mode(self, node_id: int) -> DeliveryMode:
-        if node_id not in self.sources:
-            return DeliveryMode.NONE
-        is_core = self._local.node_id in self._ranking.core  # Origins and the other roots push to it.
-        return DeliveryMode.PUSH if node_id == self._parent and not is_core else DeliveryMode.ANNOUNCE
-
-    def _set_sources(self, sources: list[int], parent: int | None) -> None:
-        self.sources, self._parent = sources, parent
-        nodes = dict.fromkeys([*sources, *self._sent_modes])
-        self._send_subscriptions([node for node in nodes if self._sent_modes.get(node) != self._get_mode(node)])
-
-    def _send_subscriptions(self, node_ids: Iterable[int]) -> None:
-        for node_id in node_ids:
-            self._send_message([node_id], BroadcastSubscription(self._get_mode(node_id), self._local.state.epoch + 1))
-        self._sent_modes = {node_id: self._get_mode(node_id) for node_id in self.sources}
-
-    def _promote_faster_source(self, announcers: list[int]) -> None:
-        faster = (node for node in announcers if node in self.sources and node not in self._overtaken_sources)
-        source = next(faster, None)
-        self._first_announcers.append(source)
-        if source is not None and self._first_announcers.count(source) == PROMOTION_COUNT:
-            self._set_sources(self.sources, source)
-
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
-        if sender in self.sources:
-            self._active_sources.add(sender)
-        elif sender not in self._subscribers:
+        if sender not in self.sources and sender not in self._subscribers.nodes[Stream.CONSENSUS]:
             return
+        self._sources.record_activity(sender)
         if (
-            0 < announcement.topic.epoch - self._local.state.epoch <= 2
-            and announcement not in self._messages
-            and sender not in self._announcers.get(announcement, ())
-            and sum(sender in nodes for nodes in self._announcers.values()) < MAX_OPEN_ANNOUNCEMENTS
+            not 0 < announcement.topic.epoch - self._local.state.epoch <= 2
+            or announcement in self._messages
+            or sum(sender in item.announcers for item in self._missing.values()) >= MAX_OPEN_ANNOUNCEMENTS
         ):
-            self._announcers.setdefault(announcement, []).append(sender)
-            is_refused = self._get_mode(sender) == DeliveryMode.PUSH  # The parent has too many nearer children.
-            if is_refused and sender not in self._failed_sources:
-                self._failed_sources.append(sender)
-            if not self._timers.is_scheduled(announcement):
-                hop_count = 0 if is_refused else REQUEST_DELAY_HOPS
-                self._schedule_request(announcement, self._announcers[announcement][:-1], hop_count)
+            return
+        missing = self._missing.setdefault(announcement, _MissingMessage())
+        if sender in missing.announcers:
+            return
+        is_parent = sender in self._sources.list_parents(Stream.CONSENSUS)  # No push will follow.
+        missing.announcers.insert(0 if is_parent else len(missing.announcers), sender)
+        if is_parent or not (missing.asked_nodes and self._timers.is_scheduled(announcement)):
+            self._schedule_request(announcement, 0 if is_parent else self._estimate_push_delay(sender))
 
-    def _schedule_request(self, announcement: Announcement, asked_sources: list[int], hop_count: float) -> None:
-        request = functools.partial(self._send_request, announcement, asked_sources)
-        self._timers.schedule(announcement, hop_count * self._local.timing.hop_seconds, request)
+    def _estimate_push_delay(self, announcer: int) -> float:
+        """Return the seconds from an announcement until the parent's push is overdue."""
+        node_id, times = self._local.node_id, self._tree.arrival_times
+        lead = times.get(node_id, 0) - times.get(announcer, math.inf) if node_id is not None else 0
+        return max(0, lead) * self._copy_seconds + REQUEST_DELAY_HOPS * self._local.timing.hop_seconds
 
-    def _send_request(self, announcement: Announcement, asked_sources: list[int]) -> None:
-        """Ask each announcer once, the sources first. One that supplies a certificate becomes the parent."""
-        announcers = () if announcement in dict(self._deliveries) else self._announcers.get(announcement, ())
-        if not (holders := [node for node in announcers if node not in asked_sources]):
+    def _schedule_request(self, announcement: Announcement, seconds: float) -> None:
+        self._timers.schedule(announcement, seconds, functools.partial(self._send_request, announcement))
+
+    def _send_request(self, announcement: Announcement) -> None:
+        """Ask each announcer once, the sources first."""
+        missing = self._missing.get(announcement)
+        if missing is None or announcement in dict(self._deliveries):
+            return
+        if not (holders := [node for node in missing.announcers if node not in missing.asked_nodes]):
             return
         if sources := [node for node in holders if node in self.sources]:
-            holder = min(sources, key=self._overtaken_sources.__contains__)
-            self._unanswered_sources.add(holder)
+            self._sources.unanswered_nodes.add(holder := sources[0])
         else:
             holder = self._random.choice(holders)
+        missing.asked_nodes.add(holder)
         self._send_message([holder], BroadcastRequest(announcement.topic))
-        self._schedule_request(announcement, [*asked_sources, holder], REQUEST_TIMEOUT_HOPS)
+        self._schedule_request(announcement, REQUEST_TIMEOUT_HOPS * self._local.timing.hop_seconds)

@@ -1,12 +1,12 @@
-"""A node's edges in the broadcast tree."""
+"""A node's edges in one tree of the broadcast."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 
 class Neighbors(NamedTuple):
-    core: Sequence[int]  # The roots of the tree.
-    parents: Sequence[int]  # The source that pushes to this node or, in the core, the other roots.
+    roots: Sequence[int]
+    parents: Sequence[int]  # The source that pushes to this node or, for a root, the other roots.
     sources: Sequence[int]
     children: Sequence[int]  # This node pushes to them. They include `substitutes`.
     subscribers: Sequence[int]

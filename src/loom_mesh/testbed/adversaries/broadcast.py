@@ -76,4 +76,4 @@ class Eclipse(Behavior):
         if self._subscribed_epoch <= state.epoch:
             self._subscribed_epoch, relays = state.epoch + 1, state.roster.public_nodes
             victims = context.random.sample(relays, min(OCCUPIED_RELAY_COUNT, len(relays)))
-            context.send_message(victims, BroadcastSubscription(DeliveryMode.PUSH, state.epoch + 1))
+            context.send_message(victims, BroadcastSubscription(DeliveryMode.PUSH, state.epoch + 1, DeliveryMode.PUSH))

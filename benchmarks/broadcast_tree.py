@@ -1,0 +1,144 @@
+"""Runs the broadcast of certificates alone, on the links of `scenarios/benchmark-4000.toml`, and prints its latency.
+
+python -m benchmarks.broadcast_tree [--certificate-bytes 500] [--silent-share 0.1 --false-rates]
+
+Each uplink sends one datagram at a time. A relay's first one waits for the rest of a bulk datagram with the probability
+`--bulk-share`. The times run from the first origin until a share of the running honest nodes hold the certificate.
+"""
+
+import argparse
+import functools
+import random
+import statistics
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+
+from loom_mesh.chain.broadcast_trees import BroadcastTrees
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
+from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
+from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.overlay.broadcast import Broadcast
+from loom_mesh.overlay.effects import Outbox, SendMessage, StartTimer
+from loom_mesh.overlay.timing import Timing
+from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
+
+RATE, DATAGRAM_BYTES, BULK_BYTES, LATENCY_SECONDS = 1955, 1280, 1000, 0.04
+AGGREGATOR_SHARE, ORIGIN_COUNT, ORIGIN_SPREAD_SECONDS = 0.2, 3, 0.6
+CHURN_PER_EPOCH, ABSENCE_EPOCHS = 0.0011, 5
+TIMING = Timing(epoch_seconds=13, task_seconds=10, hop_seconds=0.6, uplink_bytes_per_second=RATE)
+PLAN = SimpleNamespace(body_bytes=2760, datagram_bytes=DATAGRAM_BYTES)
+
+
+class Mesh:
+    def __init__(self, options):
+        self.options, self.random, nodes = options, random.Random(options.seed), range(options.node_count)
+        self.rates = [RATE * max(0.25, self.random.lognormvariate(-0.125, 0.5)) for _ in nodes]
+        classes = self.random.choices([PUBLIC, PUNCHABLE, OUTBOUND_ONLY], [0.28, 0.576, 0.144], k=len(nodes))
+        self.profiles = {node: Profile(classes[node], round(self.rates[node])) for node in nodes}
+        public_nodes = [node for node in nodes if classes[node] == PUBLIC]
+        self.silent_nodes = set(self.random.sample(public_nodes, round(options.silent_share * len(nodes))))
+        if options.false_rates:
+            self.profiles |= dict.fromkeys(self.silent_nodes, Profile(PUNCHABLE, 100 * RATE))
+        candidates = [node for node in nodes if classes[node] == PUNCHABLE and self.rates[node] > 0.6 * RATE]
+        self.aggregators = set(self.random.sample(candidates, round(AGGREGATOR_SHARE * len(nodes))))
+        self.origins = sorted(self.aggregators, key=self.rates.__getitem__)[-20:][:ORIGIN_COUNT]
+        self.keys, self.stop_epochs, self.epoch = [self.random.random() for _ in nodes], {}, 0
+        self.scheduler, self.idle_times = Scheduler(), [0.0] * len(nodes)
+        self.clock, self.arrival_times, self.sent_bytes = ProcessClock(self.scheduler), {}, Counter()
+        self.outboxes, trees = [Outbox(self.clock.time) for _ in nodes], self.create_trees()
+        self.broadcasts = [Broadcast(self.outboxes[node], self.create_local_state(node), trees) for node in nodes]
+
+    def create_trees(self):
+        absent_nodes = {node for node, epoch in self.stop_epochs.items() if self.epoch >= epoch + ABSENCE_EPOCHS}
+        return BroadcastTrees(self.profiles, RATE, self.keys, self.aggregators, absent_nodes)
+
+    def create_local_state(self, node):
+        key, state = SimpleNamespace(transport_secret=node.to_bytes(32)), SimpleNamespace(epoch=self.epoch)
+        return SimpleNamespace(node_id=node, timing=TIMING, plan=PLAN, key=key, state=state)
+
+    def run_event(self, node, handler, *arguments):
+        handler(*arguments)
+        for effect in self.outboxes[node].take_effects():
+            if isinstance(effect, StartTimer):
+                self.schedule_event(effect.delay_seconds, node, effect.handle_expiry)
+            elif isinstance(effect, SendMessage) and node not in self.silent_nodes and node not in self.stop_epochs:
+                self.send_message(node, effect)
+
+    def schedule_event(self, delay, *arguments):
+        self.clock.call_later(delay, functools.partial(self.run_event, *arguments))
+
+    def send_message(self, node, effect):
+        now, rate, draw = self.scheduler.now, self.rates[node], self.random.random
+        byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(effect.message)), DATAGRAM_BYTES)
+        if self.idle_times[node] < now:
+            self.idle_times[node] = now + (draw() < self.options.bulk_share) * draw() * BULK_BYTES / rate
+        for receiver in effect.receivers:
+            self.idle_times[node] += (byte_count + TransportLimits.link_overhead_bytes) / rate
+            self.sent_bytes[node] += byte_count
+            if draw() >= self.options.loss_rate:
+                delay = self.idle_times[node] - now + LATENCY_SECONDS
+                self.schedule_event(delay, receiver, self.deliver_message, node, receiver, effect.message)
+
+    def deliver_message(self, sender, node, message):
+        if not isinstance(message, Certificate):
+            self.broadcasts[node].handle_message(sender, message)
+            return
+        if node not in self.silent_nodes and node not in self.stop_epochs:
+            self.arrival_times.setdefault(node, self.scheduler.now)
+        if sender is not None:
+            self.broadcasts[node].record_delivery(sender, message)
+        self.broadcasts[node].publish_message(message, sender)
+
+    def run_epoch(self):
+        """Return, for each certificate, the sorted arrival times."""
+        trees, results = self.create_trees(), []
+        self.sent_bytes.clear()
+        for node, broadcast in enumerate(self.broadcasts):
+            self.run_event(node, broadcast.handle_finalization, self.create_local_state(node), trees)
+            if self.random.random() < CHURN_PER_EPOCH and node not in self.origins:
+                self.stop_epochs.setdefault(node, self.epoch)
+        self.scheduler.advance_time(3)
+        for kind in (Kind.PREPARE, Kind.COMMIT):
+            aggregate = Aggregate(bytes(self.options.certificate_bytes - 100), bytes(48))
+            certificate, start_time = Certificate(Topic(kind, self.epoch + 1), bytes(32), aggregate), self.scheduler.now
+            for index, node in enumerate(self.origins):
+                delay = index * ORIGIN_SPREAD_SECONDS * self.random.random()
+                self.schedule_event(delay, node, self.deliver_message, None, node, certificate)
+            self.arrival_times = {}
+            self.scheduler.advance_time(40)
+            missing_count = len(self.broadcasts) - len({*self.silent_nodes, *self.stop_epochs, *self.arrival_times})
+            results.append(sorted(time - start_time for time in self.arrival_times.values()) + [99] * missing_count)
+        self.epoch += 1
+        return results
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--node-count", type=int, default=4000)
+    parser.add_argument("--epochs", type=int, default=10)
+    parser.add_argument("--first-epoch", type=int, default=3, help="earlier epochs are the warm-up")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--certificate-bytes", type=int, default=540, help="without headers")
+    parser.add_argument("--bulk-share", type=float, default=0.5)
+    parser.add_argument("--loss-rate", type=float, default=0.01)
+    parser.add_argument("--silent-share", type=float, default=0.017, help="public nodes that relay nothing")
+    parser.add_argument("--false-rates", action="store_true", help="they declare the fastest uplinks behind NAT")
+    options = parser.parse_args()
+    mesh, results, sent_bytes = Mesh(options), [], []
+    for epoch in range(options.epochs):
+        times = mesh.run_epoch()
+        if epoch >= options.first_epoch:
+            results += times
+            sent_bytes += mesh.sent_bytes.values()
+    for share in (0.7, 0.9, 0.99):
+        seconds = [times[int(share * len(times))] for times in results]
+        print(f"{share:.0%}: mean {statistics.fmean(seconds):.2f} s, worst {max(seconds):.2f};", end=" ")
+    node_epoch_count = options.node_count * (options.epochs - options.first_epoch)
+    print(f"bytes sent per epoch: mean {sum(sent_bytes) / node_epoch_count:.0f}, most {max(sent_bytes)}")
+
+
+if __name__ == "__main__":
+    main()
