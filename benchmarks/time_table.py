@@ -54,7 +54,7 @@ def list_rows(events, slot, epochs):
     for event in events:
         times[event.get("epoch")][f"{event['event']}{event.get('stage', event.get('phase', ''))}"] = event["time"]
     tasks = np.array([(e["time"] - e["seconds"], e["time"]) for e in events if e["event"] == "task_finished"])
-    samples = [(e["time"], e["cpu_seconds"], e["disk_seconds"]) for e in events if "disk_seconds" in e]
+    samples = [(e["time"], e["cpu_seconds"], e["disk_seconds"]) for e in events if e["event"] == "usage"]
     usage = np.subtract(samples[-1], samples[0]) if len(samples) > 1 else np.full(3, np.nan)
     finalizations = [event for event in events if event["event"] == "finalized" and event["is_live"]]
     for index, (parent, event) in enumerate(itertools.pairwise(finalizations)):
