@@ -96,9 +96,14 @@ class Monitor:
         self._curve_task: asyncio.Task[None] | None = None
 
     @contextlib.asynccontextmanager
-    async def follow_tip(self, loss_interval_epochs: int) -> AsyncIterator["Monitor"]:
-        """With `loss_interval_epochs` 0, checkpoints are evaluated only for `poll_losses`."""
-        sampling_task = asyncio.create_task(self._sample_tips(loss_interval_epochs))
+    async def follow_tip(
+        self, loss_interval_epochs: int, has_new_tip: asyncio.Event | None = None
+    ) -> AsyncIterator["Monitor"]:
+        """With `loss_interval_epochs` 0, checkpoints are evaluated only for `poll_losses`.
+
+        The tip is polled, unless the caller sets `has_new_tip` after each change.
+        """
+        sampling_task = asyncio.create_task(self._sample_tips(loss_interval_epochs, has_new_tip))
         try:
             yield self
         finally:
@@ -188,10 +193,13 @@ class Monitor:
             error=self._error,
         )
 
-    async def _sample_tips(self, loss_interval_epochs: int) -> None:
+    async def _sample_tips(self, loss_interval_epochs: int, has_new_tip: asyncio.Event | None) -> None:
         epoch, evaluation, probe = None, None, None
         async with asyncio.TaskGroup() as tasks:
             while True:
+                if has_new_tip and epoch == self.node.tip.state.epoch:
+                    has_new_tip.clear()
+                    await has_new_tip.wait()
                 await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
                 if epoch == self.node.tip.state.epoch:
                     continue

@@ -36,7 +36,7 @@ class EffectRunner:
                 case StartTimer():
                     if effect.callback:
                         expire = functools.partial(self.run_event, effect.handle_expiry)
-                        environment.clock.call_later(effect.delay_seconds, expire)
+                        effect.running_timer = environment.clock.call_later(effect.delay_seconds, expire)
                 case RecordEvent(name, fields):
                     environment.record_event(name, fields)
                 case SubmitJob():

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
 import sys
@@ -42,6 +41,7 @@ from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.environment import Environment, NodeSettings, create_transport_limits
 from loom_mesh.node.event_log import EventLog
 from loom_mesh.node.first_start import use_vote_log
+from loom_mesh.node.garbage_collector import GarbageCollector
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_genesis, read_ticket, select_name
 from loom_mesh.node.jobs import ThreadJobRunner
 from loom_mesh.node.key_file import read_key_file
@@ -152,6 +152,8 @@ class _NodeProcess:
             self._stop_requested.set()
         self._failure: BaseException | None = None
         self._has_logged_storage_error = False  # Since the last finalization.
+        self._has_new_tip = asyncio.Event()
+        self._garbage_collector: GarbageCollector
         self._event_log: EventLog
         self._endpoint: Endpoint
         self._core: NodeCore
@@ -183,8 +185,7 @@ class _NodeProcess:
                 known_checkpoint=(known.epoch, known.block_hash) if (known := self._known_mesh) else None,
             )
             learner = components.learner or self._create_learner(rules.genesis)
-            gc.freeze()  # Later collections skip the modules, the genesis and the learner.
-            cleanup.callback(gc.unfreeze)
+            self._garbage_collector = cleanup.enter_context(contextlib.closing(GarbageCollector()))
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
             self._endpoint = components.create_endpoint(
                 loop,
@@ -231,7 +232,7 @@ class _NodeProcess:
     async def _serve_peers(self, settings: NodeSettings, environment: Environment, udp_socket: UdpSocket) -> None:
         async with contextlib.AsyncExitStack() as cleanup:
             api_url, monitor = None, Monitor(self._core, environment.learner, self._core.survey_losses)
-            await cleanup.enter_async_context(monitor.follow_tip(self._options.loss_interval_epochs))
+            await cleanup.enter_async_context(monitor.follow_tip(self._options.loss_interval_epochs, self._has_new_tip))
             if self._options.api_address is not None:
                 options, cache_path = self._options, self._directory.mirror_cache_path
                 replay_options = ReplayOptions(options.data_location, options.device, options.thread_count, cache_path)
@@ -344,9 +345,8 @@ class _NodeProcess:
         self._has_logged_storage_error = False
         if epoch == self._core.ledger.state.epoch:
             self._known_mesh_writer.record_state(self._core.tip.state)
-        # A finished epoch's state machines form reference cycles that hold its checkpoint. The collector's thresholds
-        # count objects, not bytes, so by itself it would keep several checkpoints alive.
-        asyncio.get_running_loop().call_soon(gc.collect)
+        asyncio.get_running_loop().call_soon(self._garbage_collector.collect_if_due, epoch)
+        self._has_new_tip.set()
         usage = {"cpu_seconds": time.process_time(), "loop_cpu_seconds": time.thread_time()}
         self._record_event("usage", {"epoch": epoch, **usage, "disk_seconds": self._store.write_seconds})
         if epoch % _STATISTICS_INTERVAL_EPOCHS == 0:

@@ -11,7 +11,7 @@ from enum import Enum
 from typing import Any, TypeVar
 
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.interface import Peer, Priority, Timer
 from loom_mesh.network.messages import Message
 
 Result = TypeVar("Result")
@@ -59,11 +59,15 @@ class CancelMessages(Effect):
 class StartTimer(Effect):
     delay_seconds: float
     callback: Callable[[], object] | None  # None once it is cancelled.
+    running_timer: Timer | None = None  # Of the node's clock. A cancelled one does not wake the process.
 
     def cancel(self) -> None:
-        self.callback = None
+        if self.running_timer:
+            self.running_timer.cancel()
+        self.callback = self.running_timer = None
 
     def handle_expiry(self) -> None:
+        self.running_timer = None
         if self.callback:
             self.callback()
 
