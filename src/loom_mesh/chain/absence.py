@@ -39,23 +39,30 @@ def can_count_misses(state: ChainState, attendance: Attendance) -> bool:
     return decode_mask(attendance.aggregate.signers).bit_count() >= compute_quorum(len(assignment.registry))
 
 
-def _list_present_nodes(state: ChainState, attendance: Attendance) -> set[int]:
-    assignment = state.find_assignment(attendance.epoch)
-    return set(select_members(decode_mask(attendance.aggregate.signers), assignment.registry if assignment else ()))
+def _list_missing_nodes(assignment: Assignment, attendance: Attendance) -> list[int]:
+    registry = assignment.registry
+    return select_members(~decode_mask(attendance.aggregate.signers) % (1 << len(registry)), registry)
 
 
-def _select_cancelled_misses(miss_counts: Mapping[int, int], present: set[int], age: int) -> dict[int, int]:
+def _select_cancelled_misses(
+    miss_counts: Mapping[int, int], assignment: Assignment, attendance: Attendance, age: int
+) -> dict[int, int]:
     """A heartbeat from before a node's first miss says nothing about its absence."""
-    return {node_id: count for node_id, count in miss_counts.items() if count > max(0, age) and node_id in present}
+    missing, min_count = set(_list_missing_nodes(assignment, attendance)), max(0, age) + 1
+    return {
+        node_id: count
+        for node_id, count in miss_counts.items()
+        if count >= min_count and node_id not in missing and node_id in assignment.registry
+    }
 
 
 def find_cancelled_misses(state: ChainState, operation: Operation) -> dict[int, int]:
     """Return the miss counts, by node, that `operation` cancels if it is valid."""
-    if isinstance(operation, Presence):
-        return _select_cancelled_misses(state.missed_heartbeats, {operation.node_id}, 0)
-    if isinstance(operation, Attendance):
+    if isinstance(operation, Presence) and (count := state.missed_heartbeats.get(operation.node_id)):
+        return {operation.node_id: count}
+    if isinstance(operation, Attendance) and (assignment := state.find_assignment(operation.epoch)):
         age = state.attendance_epoch - operation.epoch
-        return _select_cancelled_misses(state.missed_heartbeats, _list_present_nodes(state, operation), age)
+        return _select_cancelled_misses(state.missed_heartbeats, assignment, operation, age)
     return {}
 
 
@@ -75,21 +82,22 @@ class AbsenceEditor:
         state, epoch = self._state, attendance.epoch
         if (assignment := state.find_assignment(epoch)) is None:
             return False
-        present = _list_present_nodes(state, attendance)
         # One block counts at most one miss, so an eviction takes the blocks of several leaders.
         counts_misses = self._attendance_epoch == state.attendance_epoch and can_count_misses(state, attendance)
-        cancelled = _select_cancelled_misses(self._missed, present, self._attendance_epoch - epoch)
+        cancelled = _select_cancelled_misses(self._missed, assignment, attendance, self._attendance_epoch - epoch)
         if not (counts_misses or (cancelled and self._clearing_count < MAX_CLEARING_COUNT)):
             return False
         certificate = Certificate(Topic(Kind.HEARTBEAT, epoch), b"", attendance.aggregate)
-        if not self._verifier.verify_certificate(certificate, assignment.registry, 1):
-            return False
+        if attendance not in assignment.verified_attendances:
+            if not self._verifier.verify_certificate(certificate, assignment.registry, 1):
+                return False
+            assignment.verified_attendances.add(attendance)
         self._missed = {node_id: count for node_id, count in self._missed.items() if node_id not in cancelled}
         self._clearing_count += not counts_misses
         if counts_misses:
             self._attendance_epoch = epoch
-            for node_id in assignment.registry:
-                if node_id not in present and self._verifier.accounts[node_id].presence_epoch < epoch:
+            for node_id in _list_missing_nodes(assignment, attendance):
+                if self._verifier.accounts[node_id].presence_epoch < epoch:
                     self._missed[node_id] = self._missed.get(node_id, 0) + 1
         return True
 

@@ -80,10 +80,13 @@ def advance_periods(
             first_epoch = previous.first_epoch if is_open else max(first_epoch, previous.last_epoch + 1)
         members, claim_epoch = assignment.groups[group], epoch + (group - epoch) % epoch_count
         attester_count = len(era.get_attesters(group))
-        credited = dict.fromkeys(members, 0)
-        if extended := kept.get((group, first_epoch)):  # Proofs and departed newcomers remain.
-            credited.update(zip(extended.members, extended.credited, strict=True))
-        members, masks = tuple(credited), tuple(credited.values())
+        if (extended := kept.get((group, first_epoch))) is None:
+            masks = (0,) * len(members)
+        elif extended.members == members:
+            members, masks = extended.members, extended.credited
+        else:  # Proofs and departed newcomers remain.
+            credited = dict.fromkeys(members, 0) | dict(zip(extended.members, extended.credited, strict=True))
+            members, masks = tuple(credited), tuple(credited.values())
         kept[group, first_epoch] = CreditPeriod(
             group, first_epoch, epoch, claim_epoch, members, attester_count, era.threshold, masks
         )

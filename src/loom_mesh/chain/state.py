@@ -15,6 +15,7 @@ from loom_mesh.chain.profile_table import ProfileTable, ProfileTableCache
 from loom_mesh.chain.reachability import PeerEntry, PeerTable
 from loom_mesh.chain.records import (
     AdoptWeights,
+    Attendance,
     Authority,
     Commitment,
     ExpiredAccount,
@@ -229,6 +230,11 @@ class Assignment(Record, frozen=True, dict=True):
         order = itertools.cycle(shuffle_nodes(candidates, self.seed, *purpose))
         is_eligible = set(self.public_nodes if is_public else self.registry).__contains__
         return [tuple(filter(is_eligible, itertools.islice(order, min(size, len(candidates))))) for _ in range(count)]
+
+    @functools.cached_property
+    def verified_attendances(self) -> set[Attendance]:
+        """A cache. A node applies each to several pending states, and the check takes a time linear in `registry`."""
+        return set()
 
     @functools.cached_property
     def batch_seed(self) -> bytes:

@@ -1,5 +1,7 @@
 """Keys derived from a node's secret, and from the hash of a weight change."""
 
+import functools
+
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -40,6 +42,7 @@ def sign_with_update(change_hash: bytes, message: bytes) -> bytes:
     return Ed25519PrivateKey.from_private_bytes(change_hash).sign(message)
 
 
+@functools.lru_cache(maxsize=64)
 def verify_update_signature(update_key: bytes, message: bytes, signature: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(update_key).verify(signature, message)

@@ -3,6 +3,7 @@
 They are Ed25519 signatures under the Edwards form of the key whose sign bit is zero.
 """
 
+import functools
 import hashlib
 
 from loom_mesh.crypto.hashing import hash_values
@@ -31,6 +32,7 @@ def verify_transport_signature(public_key: bytes, message: bytes, signature: byt
     return is_convertible and verify_update_signature(_convert_to_edwards(public_key), message, signature)
 
 
+@functools.lru_cache(maxsize=64)
 def _convert_to_edwards(public_key: bytes) -> bytes:
     coordinate = int.from_bytes(public_key, "little")
     return ((coordinate - 1) * pow(coordinate + 1, -1, FIELD_PRIME) % FIELD_PRIME).to_bytes(SCALAR_BYTES, "little")
