@@ -68,7 +68,9 @@ class VotePhase:
         relays = [node for node in self.nodes if profiles[node].reachability == PUBLIC]
         self.random.shuffle(relays)
         vote_tree = VoteTree(self.state, self.state.registry, UPLINK_BYTES_PER_SECOND)
-        self.tree = AggregationTree(vote_tree, relays, Topic(Kind.PREPARE if options.spread_seconds else Kind.COMMIT, 1))
+        self.tree = AggregationTree(
+            vote_tree, relays, Topic(Kind.PREPARE if options.spread_seconds else Kind.COMMIT, 1)
+        )
         self.outboxes = [Outbox(self.clock.time) for _ in self.nodes]
         self.aggregations = list(map(self.create_aggregation, self.nodes))
         self.idle_times, self.byte_counts = [0.0] * len(self.nodes), Counter()
@@ -99,7 +101,9 @@ class VotePhase:
         if self.certificate is None:
             self.certificate, self.certificate_time = certificate, self.clock.time()
             for node in self.nodes:
-                self.schedule_event(node, CERTIFICATE_SPREAD_SECONDS * self.random.random(), self.aggregations[node].close)
+                self.schedule_event(
+                    node, CERTIFICATE_SPREAD_SECONDS * self.random.random(), self.aggregations[node].close
+                )
 
     def schedule_event(self, node_id, delay, handler, *arguments):
         if node_id not in self.silent_nodes:

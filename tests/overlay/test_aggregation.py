@@ -1,5 +1,4 @@
 import functools
-import math
 import random
 from collections import Counter
 from types import SimpleNamespace
@@ -15,6 +14,7 @@ from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.aggregation import MAX_DIGESTS_PER_SENDER, MAX_VERIFICATION_COUNT, Aggregation
 from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.effects import IgnoreSender
+from loom_mesh.overlay.report_schedule import list_milestones
 from loom_mesh.overlay.route_selector import RouteSelector
 
 TOPIC = Topic(Kind.PREPARE, 1)
@@ -170,7 +170,7 @@ def test_one_early_voter_causes_no_repeated_reports_within_an_epoch(create_mesh)
     voter = next(node for node in mesh.nodes if node not in mesh.relays and node not in mesh.vote_tree.roles)
     mesh.cast_votes([voter], mesh.aggregations[voter]._local.timing.epoch_seconds)
     reports = [item for *_, item in mesh.network.sent_messages if isinstance(item, Contribution) and item.level]
-    holder_count = sum(bool(aggregation._report_counts) for aggregation in mesh.aggregations)
+    holder_count = sum(bool(aggregation._schedules) for aggregation in mesh.aggregations)
     assert 0 < len(reports) <= holder_count * len(mesh.roots)
 
 
@@ -252,20 +252,28 @@ def test_report_with_a_signer_of_another_cell_is_refused(create_mesh):
     assert mesh.aggregations[mesh.roots[0]].count_votes() == 0
 
 
-def test_cell_reports_its_share_at_once_and_combines_later_votes(create_mesh):
+def test_aggregators_of_a_cell_report_its_milestones_in_turns_and_combine_later_votes(create_mesh):
     mesh = create_mesh(128)
     cell = max(mesh.vote_tree.levels[1], key=lambda item: len(item.voters))
-    share = math.ceil(len(cell.voters) * mesh.quorum / 128)
+    milestones = list_milestones(len(cell.voters), mesh.quorum / 128, cell.count_milestones(0))
+    assert milestones[0] < len(cell.voters) * mesh.quorum / 128 < milestones[-1] < len(cell.voters) - 1
 
-    def list_reported_counts():
-        edge = cell.aggregators[0], mesh.roots[0]
-        reports = [item for *nodes, item in mesh.network.sent_messages if tuple(nodes) == edge]
-        return [decode_mask(item.aggregate.signers).bit_count() for item in reports]
+    def list_reported_counts(aggregator):
+        reports = [item for *nodes, item in mesh.network.sent_messages if nodes == [aggregator, mesh.roots[0]]]
+        return [decode_mask(item.aggregate.signers).bit_count() for item in reports if item.level]
 
-    mesh.cast_votes(cell.voters[:share], 0.1)
-    assert list_reported_counts() == [share]
-    mesh.cast_votes(cell.voters[share:], 2, spread_seconds=0.5)
-    assert list_reported_counts() == [share, len(cell.voters)]
+    for voter in cell.voters:
+        mesh.cast_votes([voter], 0.06)
+    first, second = cell.list_set(0)
+    assert (list_reported_counts(first), list_reported_counts(second)) == (milestones[::2], milestones[1::2])
+    mesh.cast_votes([], 4)
+    assert list_reported_counts(first)[3:] == list_reported_counts(second)[3:] == [len(cell.voters)]
+
+
+def test_certificate_waits_for_no_timer_although_the_cells_fill_unevenly(create_mesh):
+    mesh = create_mesh(1000)
+    mesh.cast_votes(random.Random(0).sample(mesh.nodes, 750), 0.3, spread_seconds=0.1)
+    assert mesh.certificates
 
 
 def test_aggregators_that_sign_nothing_are_bypassed_after_a_late_commit(create_mesh):

@@ -62,6 +62,17 @@ def test_absent_and_slow_nodes_do_not_aggregate(create_tree_state):
     assert build_tree(state).roles.keys().isdisjoint([*absent_nodes, *slow_nodes])
 
 
+def test_public_and_the_fastest_nodes_are_spared_except_for_two_fast_roots_per_set(create_tree_state):
+    state, fastest_nodes = create_tree_state(range(2048), PUBLIC_NODES), set(range(0, 2048, 4))
+    for node in fastest_nodes:
+        state.accounts[node].profile = Profile(state.accounts[node].profile.reachability, 2 * PLANNED_RATE)
+    tree = build_tree(state)
+    assert [node in fastest_nodes for node in tree.root.aggregators] == [True, True, False] * 2
+    ranges = [item for level in tree.levels[:-1] for item in level if not item.needs_public]
+    aggregators = {node for item in ranges for node in item.aggregators}
+    assert aggregators.isdisjoint(PUBLIC_NODES) and len(aggregators & fastest_nodes) < 0.01 * len(aggregators)
+
+
 def test_no_relay_is_the_first_drawn_candidate_of_two_ranges(create_tree_state):
     tree = build_tree(create_tree_state(range(4000), PUBLIC_NODES))
     routes = AggregationTree(tree, [node for node in PUBLIC_NODES if node < 4000], Topic(Kind.COMMIT, 1))

@@ -28,12 +28,15 @@ CELL_COPY_COUNT = 2  # The size of a set.
 COPY_COUNT = 3  # Above the cells, and in cells of public aggregators, of which a third can be hostile.
 SET_COUNT = 2
 MIN_FAST_UPLINK_SHARE = 0.6  # Of the planned rate.
+MIN_FASTEST_UPLINK_SHARE = 1.3  # Such nodes are left to the broadcast, except for those that create certificates.
 MIN_FAST_NODE_COUNT = 5
 MIN_LONG_EPOCH_SECONDS, LONG_EPOCH_RANGE_SECONDS = 60, 32
 UNEXPECTED_MISS_COUNT = 2  # One hostile leader can count a miss for a third of the registry.
 DEGRADED_EXPECTED_SHARE = 0.85
 CONTRIBUTION_BYTES = 150  # At IP level, without the bitmap.
-USUAL_REPORT_COUNT = 2  # Per range and vote phase.
+MAX_MILESTONE_COUNT = 6  # The reports of a range in view 0, from all aggregators of one set together.
+MAX_RECEIVED_MILESTONE_COUNT = 32  # From all children of a range.
+MAX_DISPENSABLE_SHARE = 0.1  # Of the committee.
 
 
 @dataclass(eq=False)
@@ -54,6 +57,13 @@ class VoteRange:
     @property
     def copy_count(self) -> int:
         return CELL_COPY_COUNT if self.level == 1 and not self.needs_public else COPY_COUNT
+
+    def count_milestones(self, view: int) -> int:
+        """Return at how many signer counts this range reports. After a failed view, bytes outrank latency."""
+        count = (
+            min(MAX_MILESTONE_COUNT, MAX_RECEIVED_MILESTONE_COUNT // len(self.parent.children)) if self.parent else 0
+        )
+        return max(self.copy_count, count // 2 if view else count)
 
     def order_aggregators(self, set_index: int) -> list[int]:
         """Return one set, followed by its standbys. The sets overlap if too few nodes can aggregate."""
@@ -126,8 +136,11 @@ class VoteTree:
         self.has_few_candidates = 2 * len(self._punchable_nodes) < len(committee)  # A third of them can be hostile.
         self.is_degraded = self.root.expected_count < DEGRADED_EXPECTED_SHARE * len(committee)
         if not self.is_flat:
-            fast_nodes = select_fast_nodes(state, committee, planned_bytes_per_second)
-            self._assign_roles(set(fast_nodes).intersection(state.candidates.nodes))
+            self._assign_roles(planned_bytes_per_second)
+
+    def is_dispensable(self, vote_range: VoteRange) -> bool:
+        """Return whether a quorum probably needs no vote of `vote_range`."""
+        return not self.is_degraded and len(vote_range.voters) < MAX_DISPENSABLE_SHARE * len(self.committee)
 
     def list_parents(self, node_id: int) -> list[tuple[VoteRange, int]]:
         """Return the ranges and sets to which the voter `node_id` contributes in a healthy epoch."""
@@ -145,9 +158,10 @@ class VoteTree:
         outbound_bytes, inbound_bytes = self.cells[node_id].copy_count * CONTRIBUTION_BYTES, 0
         for item, set_index in self.roles.get(node_id, ()):
             if set_index == get_set_index(topic):
-                inbound_bytes += sum(child.copy_count * _count_report_bytes(child) for child in item.children)
+                inbound_bytes += sum(_count_report_bytes(child, topic) for child in item.children)
                 inbound_bytes += (item.level == 1) * len(item.voters) * CONTRIBUTION_BYTES
-                outbound_bytes += item.parent.copy_count * _count_report_bytes(item) if item.parent else 0
+                if item.parent:
+                    outbound_bytes += item.parent.copy_count * _count_report_bytes(item, topic) // item.copy_count
         return outbound_bytes, inbound_bytes
 
     def _add_range(self, level: int, voters: Sequence[int], parent: VoteRange | None) -> VoteRange:
@@ -168,35 +182,59 @@ class VoteTree:
             vote_range.children += [self._add_range(level - 1, block, vote_range) for block in blocks]
         return vote_range
 
-    def _assign_roles(self, preferred_nodes: Set[int]) -> None:
-        """Each level has its own keys, so that a vacancy does not promote one node of every lower level."""
+    def _assign_roles(self, planned_bytes_per_second: float) -> None:
+        """Each level has its own keys, so that a vacancy does not promote one node of every lower level.
+
+        Public nodes come last, since they supply the nodes that cannot punch holes, and newcomers.
+        """
         state, role_counts = self._state, Counter[int]()
         punchable_nodes = self._punchable_nodes & self._registry
-        public_nodes = {node for node in punchable_nodes if is_public(state.accounts[node].profile.reachability)}
+        profiles = {node: state.accounts[node].profile for node in punchable_nodes}
+        public_nodes = {node for node, profile in profiles.items() if is_public(profile.reachability)}
+        min_rate = MIN_FASTEST_UPLINK_SHARE * planned_bytes_per_second
+        fastest_nodes = {node for node, profile in profiles.items() if profile.uplink_bytes_per_second >= min_rate}
+        fast_nodes = select_fast_nodes(state, self.committee, planned_bytes_per_second)
+        preferred_nodes = set(fast_nodes).intersection(state.candidates.nodes)
         absent_nodes = {node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT}
+
+        def select_nodes(item: VoteRange, count: int, keys: list[int], avoided_nodes: Set[int]) -> list[int]:
+            def rank_node(node: int) -> tuple[int, ...]:
+                availability = node in absent_nodes, role_counts[node], node not in preferred_nodes
+                return *availability, node in public_nodes, node in avoided_nodes, keys[node]
+
+            eligible_nodes, source = public_nodes if item.needs_public else punchable_nodes, item
+            while True:
+                nodes = heapq.nsmallest(count, eligible_nodes.intersection(source.voters), key=rank_node)
+                if not source.parent or (len(nodes) == count and not any(rank_node(nodes[-1])[:2])):
+                    return nodes
+                source = source.parent
+
         for level in range(self.root.level, 0, -1):
             keys = draw_tree_keys(state, "votes", level)
-
-            def rank_node(node: int, keys: list[int] = keys) -> tuple[bool, int, bool, int]:
-                return node in absent_nodes, role_counts[node], node not in preferred_nodes, keys[node]
-
             for item in self.levels[level]:
                 count = SET_COUNT * item.copy_count
-                eligible_nodes, source = public_nodes if item.needs_public else punchable_nodes, item
-                while True:
-                    nodes = heapq.nsmallest(count, eligible_nodes.intersection(source.voters), key=rank_node)
-                    if not source.parent or (len(nodes) == count and not any(rank_node(nodes[-1])[:2])):
-                        break
-                    source = source.parent
-                item.aggregators = nodes
-                role_counts.update(nodes)
+                item.aggregators = select_nodes(item, count, keys, fastest_nodes)
+                if item is self.root:
+                    fastest_roots = select_nodes(item, count, keys, punchable_nodes - fastest_nodes)
+                    item.aggregators = _merge_root_sets(fastest_roots, item.aggregators)
+                role_counts.update(item.aggregators)
                 for set_index in range(SET_COUNT):
                     for node in item.list_set(set_index):
                         self.roles.setdefault(node, []).append((item, set_index))
 
 
-def _count_report_bytes(vote_range: VoteRange) -> int:
-    return USUAL_REPORT_COUNT * (CONTRIBUTION_BYTES + len(vote_range.span) // 8)
+def _merge_root_sets(fastest_nodes: Sequence[int], other_nodes: Sequence[int]) -> list[int]:
+    """Attackers can declare any rate, so the last member of each set is one of `other_nodes`."""
+    nodes: list[int] = []
+    for index in range(len(other_nodes)):
+        source = other_nodes if index % COPY_COUNT == COPY_COUNT - 1 else fastest_nodes
+        nodes.append(next(node for node in source if node not in nodes))
+    return nodes
+
+
+def _count_report_bytes(vote_range: VoteRange, topic: Topic) -> int:
+    """Return what one parent receives from a set: the milestones, and the later signatures about twice."""
+    return (vote_range.count_milestones(topic.index) + 2) * (CONTRIBUTION_BYTES + len(vote_range.span) // 8)
 
 
 @dataclass(frozen=True)

@@ -17,6 +17,9 @@ from loom_mesh.overlay.timers import Timers
 
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
+PREPARE_PHASES, LATER_PROPOSAL_PHASES = 3.5, 2
+# A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
+LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 5
 
 
 class Pacemaker:
@@ -89,23 +92,34 @@ class Pacemaker:
             self._timers.schedule("view", max(0, delay), self._on_view_expired)
 
     def _compute_deadline(self) -> float:
-        timing, active_view, factor = self.local.timing, self.find_active_view(), self.get_timeout_factor()
-        node_count, assignment = len(self.local.state.registry), self.local.state.assignments[0]
-        phase_seconds = factor * (timing.estimate_phase_seconds(node_count) + timing.hop_seconds)
-        spread_seconds = factor * timing.spread_seconds
+        timing, factor, log = self.local.timing, self.get_timeout_factor(), self._voter.log
+        phase_seconds = factor * (timing.estimate_phase_seconds(len(self.local.state.registry)) + timing.hop_seconds)
+        spread_seconds, active_view = factor * timing.spread_seconds, self.find_active_view()
+        deadline = self._view_time + self._compute_proposal_seconds(phase_seconds, spread_seconds)
+        if active_view == log.lock_view:
+            is_contested = any(view > log.lock_view for view in self._proposals.by_view)
+            phase_count = CONTESTED_LOCK_PHASES if is_contested else LOCK_PHASES
+            return max(deadline, max(self._block_time, self.min_commit_time) + phase_count * phase_seconds)
+        if active_view is None:
+            return deadline
+        if self._needs_newcomers:  # They request the data only once they have the proposal.
+            byte_count = self.local.state.assignments[0].era.exchange.delta_inbound_bytes + self.local.plan.body_bytes
+            spread_seconds += 2 * (phase_seconds + timing.estimate_transfer_seconds(byte_count))
+        return max(deadline, self._block_time + 1.5 * spread_seconds + PREPARE_PHASES * phase_seconds)
+
+    def _compute_proposal_seconds(self, phase_seconds: float, spread_seconds: float) -> float:
+        """Return how long the open view lasts without a block."""
+        has_task = self.local.state.assignments[0].has_task
         if self.view in self._proposals.rejected_views:
-            proposal_seconds = 0.0
-        elif self.held_share or not assignment.has_task:  # Without a task, each node's own timer ends the wait.
-            proposal_seconds = spread_seconds + phase_seconds
-        else:  # The mesh has just started or resumed, so a proposal may need new paths through NAT.
-            is_mostly_public = 2 * len(self._aggregators.relays) > node_count
-            proposal_seconds = spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
-        deadline = self._view_time + proposal_seconds
-        if active_view == self._voter.log.lock_view:
-            return max(deadline, max(self._block_time, self.min_commit_time) + 5 * phase_seconds)
-        if active_view is not None:
-            if self._needs_newcomers:  # They request the data only once they have the proposal.
-                byte_count = assignment.era.exchange.delta_inbound_bytes + self.local.plan.body_bytes
-                spread_seconds += 2 * (phase_seconds + timing.estimate_transfer_seconds(byte_count))
-            return max(deadline, self._block_time + 1.5 * spread_seconds + 3.5 * phase_seconds)
-        return deadline
+            return 0.0
+        if self.view == 0 and has_task and self.held_share:
+            if self._proposals.template is None and self.held_share == 1:
+                return phase_seconds  # The leader signs it before it holds the delta, so the spread does not delay it.
+            if self._proposals.template and self.held_share < 1:  # A vote in view 1 could split those for its block.
+                return spread_seconds + PREPARE_PHASES * phase_seconds
+        if self.held_share or not has_task:  # Without a task, each node's own timer ends the wait.
+            # A later leader's timer can be as late as the next one's is early, and its body has not travelled yet.
+            return spread_seconds + (LATER_PROPOSAL_PHASES if 0 < self.view < VIEWS_PER_ROUND else 1) * phase_seconds
+        # The mesh has just started or resumed, so a proposal may need new paths through NAT.
+        is_mostly_public = 2 * len(self._aggregators.relays) > len(self.local.state.registry)
+        return spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds

@@ -1,6 +1,6 @@
 """Collects a committee's signatures on one topic along the vote tree.
 
-Signatures are only pushed upwards. A range reports once it holds its share of the threshold, and then sparingly.
+Signatures are only pushed upwards. `report_schedule` decides when a range reports.
 """
 
 import functools
@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.records import Aggregate, Certificate
-from loom_mesh.chain.vote_tree import VoteRange
-from loom_mesh.network.backoff import Backoff
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
+from loom_mesh.chain.vote_tree import SET_COUNT, VoteRange
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Acknowledgement, Contribution
@@ -21,20 +21,22 @@ from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.contribution_sender import ContributionSender
 from loom_mesh.overlay.effects import IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.report_schedule import (
+    HeartbeatReportSchedule,
+    RangeProgress,
+    ReportSchedule,
+    VoteReportSchedule,
+    list_milestones,
+)
 from loom_mesh.overlay.route_selector import RouteSelector
 from loom_mesh.overlay.timers import Timers
 
 MAX_DIGESTS_PER_SENDER = 3
 MAX_VERIFICATION_COUNT = 12  # Per sender, range and epoch duration.
-DEBOUNCE_HOPS = 1.5  # A count other than the share waits this long for further signatures, longer after each report.
-DEBOUNCE_BACKOFF = Backoff()
-MAX_DEBOUNCE_DELAY = 3  # In overdue times.
-NEAR_SHARE = 0.8  # Below this fraction of its share, a range also waits for the spread.
-HEARTBEAT_HOPS_PER_LEVEL = 3
 RETRY_GROWTH = 1.5
 MIN_RETRIED_SHARE = 1 / 3  # Of a range.
 # In overdue times after the spread. The few children of the root escalate first, since that opens few paths.
-FLAT_RETRY_DELAY, TOP_RETRY_DELAY, LOWER_RETRY_DELAY = 1.0, 1.5, 2.5
+FLAT_RETRY_DELAY, TOP_RETRY_DELAY, LOWER_RETRY_DELAY, DISPENSABLE_RETRY_DELAY = 1.0, 1.5, 2.5, 6.0
 FLAT_ACKNOWLEDGEMENT_DELAY = 1.5  # Between the first two retries of a vote.
 ACKNOWLEDGEMENT_SPREAD_SHARE, FAILOVER_SPREAD_SHARE = 0.5, 0.7  # Nodes differ in their estimates of the spread.
 REPLY_HOPS = 4
@@ -46,7 +48,6 @@ class _Pool:
 
     children: dict[int, tuple[int, bytes]] = field(default_factory=dict)
     signer_count: int = 0
-    reported_signer_count: int = 0
 
 
 class Aggregation:
@@ -80,7 +81,7 @@ class Aggregation:
         self._vote_time, self._is_complete = math.inf, False
         self._start_time = outbox.time()
         self._unacknowledged: dict[tuple[int, int, int], int] = {}  # The signer count, by sender, level and index.
-        self._report_counts: Counter[VoteRange] = Counter()
+        self._schedules: dict[VoteRange, ReportSchedule] = {}
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
 
     @property
@@ -215,8 +216,10 @@ class Aggregation:
                 self._start_report_retries()
             else:  # A few early voters must not make every aggregator repeat its report to all others.
                 self._timers.schedule("retries", self._local.timing.epoch_seconds, self._start_report_retries)
-            report = functools.partial(self._report_range, vote_range)
-            self._timers.schedule(vote_range, self._compute_report_delay(vote_range, pool), report)
+            has_all_children = len(pool.children) == len(vote_range.children)
+            progress = RangeProgress(pool.signer_count, has_all_children, max(0, self._outbox.time() - self._vote_time))
+            if (delay := self._get_schedule(vote_range).compute_delay(progress)) < math.inf:
+                self._timers.schedule(vote_range, delay, functools.partial(self._report_range, vote_range))
         elif self._on_certificate and pool.signer_count >= self._threshold:
             self._is_complete = True
             self.close()
@@ -224,24 +227,21 @@ class Aggregation:
 
     # As a child
 
-    def _compute_share(self, vote_range: VoteRange) -> float:
-        """Return the signers that `vote_range` owes if the threshold is divided among the expected voters."""
-        total_count = max(1, self._vote_tree.root.expected_count)
-        return vote_range.expected_count * (min(1, self._threshold / total_count) if self._on_certificate else 1)
+    def _get_schedule(self, vote_range: VoteRange) -> ReportSchedule:
+        if vote_range not in self._schedules:
+            self._schedules[vote_range] = self._create_schedule(vote_range)
+        return self._schedules[vote_range]
 
-    def _compute_report_delay(self, vote_range: VoteRange, pool: _Pool) -> float:
-        share, hop_seconds = self._compute_share(vote_range), self._local.timing.hop_seconds
-        if pool.reported_signer_count < share <= pool.signer_count:
-            return 0
-        report_count = self._report_counts[vote_range]
+    def _create_schedule(self, vote_range: VoteRange) -> ReportSchedule:
+        candidates, node_id, topic = self.tree.list_candidates(vote_range), self._local.node_id, self._topic
+        position, copy_count = candidates.index(node_id) if node_id in candidates else 0, vote_range.copy_count
         if not self._on_certificate:
-            # The deadlines of all levels start at the commit certificate, so that their waits do not add up.
-            level_seconds, now = HEARTBEAT_HOPS_PER_LEVEL * hop_seconds, self._outbox.time()
-            deadline = min(now, self._vote_time) + self._spread_seconds + vote_range.level * level_seconds
-            return max(DEBOUNCE_BACKOFF.compute_delay(level_seconds, report_count), deadline - now)
-        max_seconds = MAX_DEBOUNCE_DELAY * self._overdue_seconds
-        delay = DEBOUNCE_BACKOFF.compute_delay(DEBOUNCE_HOPS * hop_seconds, report_count, max_seconds)
-        return delay + self._spread_seconds * (pool.signer_count < NEAR_SHARE * share)
+            has_turn = position >= copy_count or position == topic.epoch // SET_COUNT % copy_count
+            return HeartbeatReportSchedule(vote_range, has_turn, self._local.timing.hop_seconds, self._spread_seconds)
+        quorum_share = min(1, self._threshold / max(1, self._vote_tree.root.expected_count))
+        milestones = list_milestones(vote_range.expected_count, quorum_share, vote_range.count_milestones(topic.index))
+        turn = position % copy_count
+        return VoteReportSchedule(milestones, turn, copy_count, self._overdue_seconds, self._spread_seconds)
 
     def _select_pool(self, vote_range: VoteRange) -> tuple[bytes, _Pool]:
         return max(self._pools[vote_range].items(), key=lambda item: item[1].signer_count)
@@ -252,11 +252,10 @@ class Aggregation:
         return report, pool.signer_count
 
     def _report_range(self, vote_range: VoteRange) -> None:
-        _, pool = self._select_pool(vote_range)
+        (_, pool), schedule = self._select_pool(vote_range), self._get_schedule(vote_range)
         is_abandoned = self._on_certificate and not self._has_retries  # This node has voted in a later view.
-        if vote_range.parent and pool.signer_count > pool.reported_signer_count and not is_abandoned:
-            pool.reported_signer_count = pool.signer_count
-            self._report_counts[vote_range] += 1
+        if vote_range.parent and pool.signer_count > schedule.reported_signer_count and not is_abandoned:
+            schedule.record_report(pool.signer_count)
             self._send_latest(self._get_report_sender(vote_range, vote_range.parent))
 
     def _get_report_sender(self, vote_range: VoteRange, parent: VoteRange) -> ContributionSender:
@@ -299,6 +298,8 @@ class Aggregation:
     def _iterate_retry_delays(self, parent: VoteRange) -> Iterator[float]:
         seconds = self._overdue_seconds
         factor = LOWER_RETRY_DELAY if parent.parent else TOP_RETRY_DELAY if parent.children else FLAT_RETRY_DELAY
+        if self._topic.index < VIEWS_PER_ROUND and self._vote_tree.is_dispensable(parent):
+            factor = DISPENSABLE_RETRY_DELAY
         yield self._spread_seconds + factor * seconds
         max_seconds = self._local.timing.epoch_seconds
         if parent.children:  # One node can report several ranges, and a pause renews its window only once per period.

@@ -9,7 +9,7 @@ from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange, VoteTree
+from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange
 from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT, Route, extend_route
 
@@ -47,12 +47,15 @@ class RouteSelector:
             return self._select_relay_route(tree, parent)
         candidates, fixed_count = tree.list_candidates(parent), len(parent.aggregators)
         miss_count = self._count_misses(parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
-        copy_count = parent.copy_count + (miss_count > 0 or self._needs_standby(tree.vote_tree, parent))
+        copy_count = parent.copy_count + (miss_count > 0 or self._needs_standby(tree, parent))
         aggregators, relays = candidates[:fixed_count], candidates[fixed_count:]
         if miss_count >= DRAWN_MISS_COUNT:  # The standbys last as long as the aggregators, so they may be hostile too.
             nodes = list(dict.fromkeys((*candidates[:copy_count], *relays[:DRAWN_COPY_COUNT])))
             return Route(nodes, len(nodes))
-        route, view = Route(candidates, copy_count, fixed_count + DRAWN_COPY_COUNT), tree.topic.index
+        view = tree.topic.index
+        # Each drawn relay would get a new path from every child of the range.
+        drawn_count = 0 if view < VIEWS_PER_ROUND and tree.vote_tree.is_dispensable(parent) else DRAWN_COPY_COUNT
+        route = Route(candidates, copy_count, fixed_count + drawn_count)
         is_cut_off = view >= VIEWS_PER_ROUND and self.silent_nodes.issuperset(candidates[: parent.copy_count])
         if self._signers and (self._is_late() or tree.vote_tree.is_degraded or is_cut_off):
             suspects = self._select_suspects(candidates, view)  # Certificates then hold most of the nodes that vote.
@@ -61,10 +64,13 @@ class RouteSelector:
             )
         return extend_route(route, self.silent_nodes)
 
-    def _needs_standby(self, tree: VoteTree, parent: VoteRange) -> bool:
+    def _needs_standby(self, tree: AggregationTree, parent: VoteRange) -> bool:
+        vote_tree = tree.vote_tree
         has_missed = self.state.epoch < self._miss_epochs.get(parent.level, -math.inf) + STANDBY_EPOCH_COUNT
-        is_late_root = parent is tree.root and self._is_late()
-        return has_missed or is_late_root or tree.is_degraded or (tree.has_few_candidates and parent.level > 1)
+        has_missed &= tree.topic.kind == Kind.HEARTBEAT or not vote_tree.is_dispensable(parent)
+        is_late_root = parent is vote_tree.root and self._is_late()
+        is_exposed = vote_tree.has_few_candidates and parent.level > 1
+        return has_missed or is_late_root or vote_tree.is_degraded or is_exposed
 
     def _select_suspects(self, nodes: Sequence[int], view: int) -> set[int]:
         return {node for node in nodes if not self.is_recent_signer(node, view)}

@@ -25,6 +25,7 @@ MAX_ADOPTED_SECONDS = 1800  # False estimates could otherwise postpone the polls
 MIN_EPOCH_SHARE = 0.65  # Of `min_epoch_seconds`: the fastest pace at which the next few epochs may be finalized.
 MAX_RETRY_EPOCHS = 2
 EPOCH_BACKOFF = Backoff()
+MIN_SPREAD_PHASES = 1.5  # The delta's trees deepen with the mesh, as the certificates' tree does.
 MIN_SPREAD_EPOCH_SHARE = 1 / 8  # Paths close during a long task, and the waits for slow groups differ with its length.
 
 
@@ -121,6 +122,7 @@ class TimingEstimator:
         else:
             spread_seconds = max(
                 self._plan.roofline_epoch_seconds / 2,
+                MIN_SPREAD_PHASES * count_phase_hops(self._node_count) * hop_seconds,
                 min(sorted(self._spread_samples)[2 * (len(self._spread_samples) - 1) // 3], epoch_seconds),
             )
         spread_seconds = max(spread_seconds, MIN_SPREAD_EPOCH_SHARE * min(epoch_seconds, work_seconds))
