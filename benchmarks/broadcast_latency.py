@@ -10,12 +10,14 @@ import statistics
 from collections import Counter, defaultdict
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from benchmarks.vote_latency import observe_method, sum_bytes
 from loom_mesh.chain.records import Certificate
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.membership.machine import Membership
+from loom_mesh.overlay.bodies import BodyTransfer
 from loom_mesh.overlay.broadcast import Broadcast, create_announcement
 from loom_mesh.testbed.simulator.records import Records
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -36,6 +38,9 @@ class BroadcastRecorder:
     def __init__(self, simulation):
         self.simulation, self.windows, self.copy_counts = simulation, [], Counter()
         self.times = defaultdict(dict)  # By kind and item, then by node.
+        self.outline_times, self.request_counts = defaultdict(dict), Counter()  # By body digest.
+        observe_method(BodyTransfer, "add_outline", self.record_outline)
+        observe_method(BodyTransfer, "_send_request", self.record_request)
         observe_method(Broadcast, "publish_message", self.record_message)
         observe_method(Membership, "handle_message", self.record_operation)
         observe_method(Membership, "handle_body", self.record_body)
@@ -58,6 +63,25 @@ class BroadcastRecorder:
         if operation := getattr(message, "operation", None):
             self.record_item(membership._local, type(operation).__name__, operation)
 
+    def record_outline(self, bodies, epoch, view, digest, *_):
+        self.outline_times[digest].setdefault(bodies._local.node_id, self.simulation.scheduler.now)
+
+    def record_request(self, bodies, named, sender, attempt, *_):
+        self.request_counts[named.digest] += bool(named.missing_ids) and not attempt
+
+    def print_bodies(self, chain):
+        print("epoch view bytes requesters; seconds from the outline to the body: median, 2/3, 9/10; operations")
+        for epoch, item in chain.items():
+            body, digest = item.entry.body, item.entry.block.body_digest
+            outline_times, body_times = self.outline_times[digest], self.times.get(("body", (epoch, body)), {})
+            delays = [time - outline_times[node] for node, time in body_times.items() if node in outline_times] or [0]
+            print(
+                f"{epoch:5} {item.entry.certificate.topic.index} {len(msgspec.msgpack.encode(body)):5}",
+                f"{self.request_counts[digest] / max(1, len(outline_times)):4.0%}",
+                *(f"{get_quantile(delays, share):5.2f}" for share in (0.5, 2 / 3, 0.9)),
+                dict(Counter(type(operation).__name__ for operation in body)),
+            )
+
     def print_report(self):
         chain = {epoch: item for epoch, item in self.simulation.monitor.chain.items() if epoch > FIRST_EPOCH}
         final_counts = Counter(type(item).__name__ for block in chain.values() for item in block.entry.body)
@@ -75,10 +99,12 @@ class BroadcastRecorder:
         for name, labels in LABELS.items():
             sent = [sum_bytes(item.sent_bytes_by_type, labels) for item in windows]
             print(f"{name} sent: mean {statistics.fmean(sent):.0f}, p99 {get_quantile(sent, 0.99)}, max {max(sent)}")
-        print(
-            "busiest:",
-            max(windows, key=lambda item: sum_bytes(item.sent_bytes_by_type, LABELS["operations"])),
-        )
+        sent = sum((Counter(item.sent_bytes_by_type) for item in windows), Counter())
+        labels = tuple(label for group in LABELS.values() for label in group)
+        print("mean:", {name: count // len(windows) for name, count in sent.most_common() if name.startswith(labels)})
+        busiest = max(windows, key=lambda item: sum_bytes(item.sent_bytes_by_type, LABELS["operations"]))
+        print("busiest:", dict(Counter(busiest.sent_bytes_by_type).most_common(8)))
+        self.print_bodies(chain)
         totals = [item.window.sent_bytes + item.window.received_bytes for item in windows]
         print(
             f"window: mean {statistics.fmean(totals):.0f}, p99 {get_quantile(totals, 0.99)}, max {max(totals)};",

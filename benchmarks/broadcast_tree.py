@@ -14,6 +14,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 
 from loom_mesh.chain.broadcast_trees import BroadcastTrees
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
@@ -45,7 +46,7 @@ class Mesh:
         candidates = [node for node in nodes if classes[node] == PUNCHABLE and self.rates[node] > 0.6 * RATE]
         self.aggregators = set(self.random.sample(candidates, round(AGGREGATOR_SHARE * len(nodes))))
         self.origins = sorted(self.aggregators, key=self.rates.__getitem__)[-20:][:ORIGIN_COUNT]
-        self.keys, self.stop_epochs, self.epoch = [self.random.random() for _ in nodes], {}, 0
+        self.keys, self.stop_epochs, self.epoch = [int(2**53 * self.random.random()) for _ in nodes], {}, 0
         self.scheduler, self.idle_times = Scheduler(), [0.0] * len(nodes)
         self.clock, self.arrival_times, self.sent_bytes = ProcessClock(self.scheduler), {}, Counter()
         self.outboxes, trees = [Outbox(self.clock.time) for _ in nodes], self.create_trees()
@@ -53,7 +54,10 @@ class Mesh:
 
     def create_trees(self):
         absent_nodes = {node for node, epoch in self.stop_epochs.items() if self.epoch >= epoch + ABSENCE_EPOCHS}
-        return BroadcastTrees(self.profiles, RATE, self.keys, self.aggregators, absent_nodes)
+        classes, rates = np.array(
+            [(item.reachability, item.uplink_bytes_per_second) for item in self.profiles.values()]
+        ).T
+        return BroadcastTrees(list(self.profiles), classes, rates / RATE, self.keys, self.aggregators, absent_nodes)
 
     def create_local_state(self, node):
         key, state = SimpleNamespace(transport_secret=node.to_bytes(32)), SimpleNamespace(epoch=self.epoch)

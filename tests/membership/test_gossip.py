@@ -45,8 +45,8 @@ def deliver_operations(simulation, sender, receiver, operations):
 
 
 def find_leaf(simulation):
-    times = get_core(simulation, 0).consensus.broadcast._trees.trees[Stream.OPERATIONS].arrival_times
-    leaf = max(times, key=times.__getitem__)
+    tree = get_core(simulation, 0).consensus.broadcast._trees.trees[Stream.OPERATIONS]
+    leaf = max(range(simulation.config.node_count), key=tree.get_arrival_time)
     return leaf, get_core(simulation, leaf).consensus.broadcast.get_neighbors(Stream.OPERATIONS).parents[0]
 
 

@@ -4,6 +4,7 @@ import random
 from collections import Counter
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from loom_mesh.chain.beacon import shuffle_nodes
@@ -34,7 +35,7 @@ class BroadcastMesh:
         self.network = create_network(len(classes), self.deliver_message)
         self.epoch, self.reached_nodes = 0, set()
         self.draw_keys(b"first")
-        self.trees = BroadcastTrees(self.profiles, 2000, self.keys)
+        self.trees = self.create_trees()
         self.broadcasts = [
             Broadcast(outbox, self._create_local_state(node), self.trees)
             for node, outbox in enumerate(self.network.outboxes)
@@ -44,6 +45,12 @@ class BroadcastMesh:
     @property
     def tree(self):
         return self.trees.trees[Stream.CONSENSUS]
+
+    def create_trees(self):
+        classes = np.array([profile.reachability for profile in self.profiles.values()])
+        return BroadcastTrees(
+            list(self.profiles), classes, np.ones(len(classes)), [self.keys[node] for node in self.profiles]
+        )
 
     def draw_keys(self, seed):
         self.keys = {node: key for key, node in enumerate(shuffle_nodes(list(self.profiles), "broadcast", seed))}
@@ -67,7 +74,7 @@ class BroadcastMesh:
         self.broadcasts[receiver].publish_message(message, sender)
 
     def start_epoch(self):
-        self.trees = BroadcastTrees(self.profiles, 2000, self.keys)
+        self.trees = self.create_trees()
         for node, broadcast in enumerate(self.broadcasts):
             self.network.schedule_event(
                 node, 0, broadcast.handle_finalization, self._create_local_state(node), self.trees
@@ -121,7 +128,7 @@ def test_broadcast_reaches_every_member_although_any_one_relay_is_silent(create_
 def test_tree_loses_its_silent_relays_and_survives_new_keys_for_all_nodes(create_mesh):
     mesh = create_mesh(140, 72, 288)
     mesh.network.silent_nodes = set(
-        random.Random(0).sample(sorted(mesh.tree.arrival_times, key=mesh.tree.arrival_times.get)[:140], 50)
+        random.Random(0).sample(sorted(mesh.profiles, key=mesh.tree.get_arrival_time)[:140], 50)
     )
     reached_counts = [mesh.run_epoch(origin=499) for _ in range(6)]
     assert reached_counts[0] > 425 and reached_counts[-1] == 500
@@ -174,7 +181,7 @@ def test_edges_change_slowly_under_churn_and_every_node_draws_new_ones(create_me
     first_edges, new_edge_counts = mesh.list_edges(), []
     for _ in range(DRAWN_SOURCE_EPOCHS):
         edges = mesh.list_edges()
-        mesh.keys[generator.randrange(200)] = generator.uniform(0, 200)
+        mesh.keys[generator.randrange(200)] = generator.randrange(200)
         assert mesh.run_epoch(origin=1) == 200
         new_edge_counts.append(len(mesh.list_edges() - edges))
     assert sum(new_edge_counts) / DRAWN_SOURCE_EPOCHS < 0.05 * len(first_edges) and max(new_edge_counts) < 0.15 * len(

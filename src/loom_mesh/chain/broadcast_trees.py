@@ -2,19 +2,22 @@
 
 Proposals and certificates delay each epoch, so the fastest uplinks relay them. Operations have more bytes and more
 time, so they take a narrower tree of other nodes. Declared rates can be false, so that tree ignores all but slow ones.
-Public nodes relay last, because they supply all nodes that cannot punch holes. See journal/broadcast-trees.md.
+A minority of public nodes relays last, because it supplies all nodes that cannot punch holes. A majority relays first,
+because its edges need fewer keepalives. See journal/broadcast-trees.md.
 """
 
 import functools
 import math
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 
+import numpy as np
+
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
-from loom_mesh.chain.reachability import PUNCHABLE, can_connect, is_public
-from loom_mesh.chain.records import Profile
-from loom_mesh.chain.relay_tree import RelayTree, TreeShape
+from loom_mesh.chain.node_ids import create_id_array
+from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE
+from loom_mesh.chain.relay_tree import CONNECTABLE, Floats, Integers, RelayTree, TreeShape
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.tree_keys import draw_tree_keys
 from loom_mesh.chain.vote_tree import get_aggregators
@@ -26,7 +29,7 @@ MAX_CORE_SIZE = 8
 MIN_HEAVY_CHILD_COUNT = 3
 # Shares of the planned uplink rate.
 MIN_UPLINK_SHARE, MIN_RELAY_UPLINK_SHARE, MAX_UPLINK_SHARE = 0.1, 0.5, 4
-RATE_STEPS_PER_DOUBLING = 8
+SPEED_STEPS = np.cumprod([MIN_RELAY_UPLINK_SHARE, *[1.09] * 23])  # Within one step, the keys decide.
 
 
 class Stream(IntEnum):
@@ -37,52 +40,46 @@ class Stream(IntEnum):
 class BroadcastTrees:
     def __init__(
         self,
-        profiles: Mapping[int, Profile],
-        planned_bytes_per_second: float,
+        registry: Sequence[int],
+        classes: Integers,
+        uplink_shares: Floats,
         keys: Sequence[int],
-        aggregators: Container[int] = (),
-        absent_nodes: Container[int] = (),
+        aggregators: Iterable[int] = (),
+        absent_nodes: Iterable[int] = (),
     ) -> None:
-        """`keys` is indexed by node id. `aggregators` have a role in the vote tree."""
-        classes = {node: profile.reachability for node, profile in profiles.items()}
-        shares = {
-            node: _compute_uplink_share(profile.uplink_bytes_per_second, planned_bytes_per_second)
-            for node, profile in profiles.items()
-        }
-        copy_times = {node: 1 / share for node, share in shares.items()}
-        nodes = sorted(profiles, key=keys.__getitem__)
-        nodes.sort(key=lambda node: (node in absent_nodes, shares[node] < MIN_RELAY_UPLINK_SHARE))
-        self.public_nodes = [node for node in nodes if is_public(classes[node])] or nodes
+        """`classes`, `keys` and the declared shares of the planned uplink rate are indexed by node id."""
+        shares = np.clip(np.where(uplink_shares, uplink_shares, 1), MIN_UPLINK_SHARE, MAX_UPLINK_SHARE)
+        speeds, is_public = np.searchsorted(SPEED_STEPS, shares), classes & 3 == PUBLIC
+        nodes = create_id_array(registry)
+        is_mostly_public = 2 * is_public[nodes].sum() >= len(nodes)
+        # In ascending weight: of the rarer class, aggregating, slow, absent.
+        penalties = 2 * (is_public != is_mostly_public) + 8 * (shares < MIN_RELAY_UPLINK_SHARE)
+        penalties[list(aggregators)] += 4
+        penalties[list(absent_nodes)] += 16
+        nodes = nodes[np.argsort(np.asarray(keys, np.uint64)[nodes], kind="stable")]
+        public_nodes = nodes[is_public[nodes]] if is_public[nodes].any() else nodes
+        self.public_nodes: list[int] = public_nodes[np.argsort(penalties[public_nodes] // 8, kind="stable")].tolist()
         # Every node can reach the core. It outnumbers a tenth of the registry, or is very unlikely to lie within one.
         self.core = self.public_nodes[: min(MAX_CORE_SIZE, 2 + len(nodes) // 10)]
-        relays = [node for node in nodes if can_connect(PUNCHABLE, classes[node])] or nodes
-        penalties = {
-            node: 8 * (node in absent_nodes)
-            + 4 * (shares[node] < MIN_RELAY_UPLINK_SHARE)
-            + 2 * (node in aggregators)
-            + is_public(classes[node])
-            for node in relays
-        }
-        order = sorted(relays, key=lambda node: (penalties[node], copy_times[node]))
-        consensus = RelayTree(CONSENSUS_SHAPE, order, classes, copy_times)
-        heavy_nodes = _select_heavy_nodes(consensus)
-        order = sorted(relays, key=lambda node: penalties[node] + 2.5 * (node in heavy_nodes))
-        self.trees = consensus, RelayTree(OPERATION_SHAPE, order, classes, copy_times)  # By `Stream`.
-        self.relays = heavy_nodes | _select_heavy_nodes(self.trees[Stream.OPERATIONS])
-        self.members = profiles.keys()
+        can_relay = CONNECTABLE[PUNCHABLE, classes[nodes]]
+        relays, leaves = (nodes[can_relay], np.sort(nodes[~can_relay])) if can_relay.any() else (nodes, nodes[:0])
+        order = relays[np.lexsort((-speeds[relays], penalties[relays]))]
+        consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares)
+        penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT)
+        order = relays[np.argsort(penalties[relays], kind="stable")]
+        self.trees = consensus, RelayTree(OPERATION_SHAPE, order, leaves, classes, 1 / shares)  # By `Stream`.
+
+    @functools.cached_property
+    def relays(self) -> set[int]:
+        """The nodes with several children in a tree. Other heavy roles avoid them."""
+        counts = np.maximum(*(tree.child_counts for tree in self.trees))
+        return set(np.flatnonzero(counts >= MIN_HEAVY_CHILD_COUNT).tolist())
+
+    def has_node(self, node_id: int | None) -> bool:
+        return self.trees[Stream.CONSENSUS].has_node(node_id)
 
     def count_children(self, node_id: int | None, stream: Stream) -> int:
-        return len(self.trees[stream].children.get(node_id, ())) if node_id is not None else 0
-
-
-def _select_heavy_nodes(tree: RelayTree) -> set[int]:
-    return {node for node, children in tree.children.items() if len(children) >= MIN_HEAVY_CHILD_COUNT}
-
-
-@functools.lru_cache(maxsize=2**13)
-def _compute_uplink_share(bytes_per_second: int, planned_bytes_per_second: float) -> float:
-    share = min(MAX_UPLINK_SHARE, max(MIN_UPLINK_SHARE, bytes_per_second / planned_bytes_per_second or 1))
-    return math.exp2(round(RATE_STEPS_PER_DOUBLING * math.log2(share)) / RATE_STEPS_PER_DOUBLING)
+        return int(self.trees[stream].child_counts[node_id]) if self.has_node(node_id) else 0
 
 
 @dataclass(frozen=True)
@@ -99,7 +96,7 @@ def create_broadcast_trees(state: ChainState, planned_bytes_per_second: float) -
 @functools.lru_cache(maxsize=4)
 def _create_cached_trees(key: _CacheKey) -> BroadcastTrees:
     state, rate = key.state, key.planned_bytes_per_second
-    profiles = {node: state.accounts[node].profile for node in state.registry}
-    absent_nodes = {node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT}
+    absent_nodes = [node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT]
+    classes, shares = state.profiles.reachability, state.profiles.uplink_bytes_per_second / rate
     keys = draw_tree_keys(state, "broadcast")
-    return BroadcastTrees(profiles, rate, keys, get_aggregators(state, rate), absent_nodes)
+    return BroadcastTrees(state.registry, classes, shares, keys, get_aggregators(state, rate), absent_nodes)

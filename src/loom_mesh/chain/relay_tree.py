@@ -4,20 +4,24 @@ Each node has a fixed position in [0, 1). The best node of an interval supplies 
 in a priority search tree. So the fan-out has an exact bound, and the best nodes have the largest subtrees.
 """
 
-import bisect
-import itertools
 import math
 import random
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Iterator
+from typing import NamedTuple, TypeAlias
 
-from loom_mesh.chain.reachability import Reachability, can_connect
+import numpy as np
+from numpy.typing import NDArray
+
+from loom_mesh.chain.reachability import can_connect
 
 ROOT_COUNT = 3
 LEAF_LOAD_FACTOR = 1.15  # Over the mean. With less slack, one change would move many leaves.
 HOP_COPY_COUNT = 0.4  # The latency of a hop, in copies at the planned rate.
-NEAR_DRAW_COUNT = 8
+NO_NODE = -1
+CONNECTABLE = np.array([[can_connect(first, second) for second in range(16)] for first in range(16)])  # By class.
+
+Integers: TypeAlias = NDArray[np.int64]
+Floats: TypeAlias = NDArray[np.float64]
 
 
 class TreeShape(NamedTuple):
@@ -25,87 +29,103 @@ class TreeShape(NamedTuple):
     stride: float  # Between the positions of adjacent ids. An irrational one fills all intervals evenly.
 
 
+def _count_predecessors(groups: Integers) -> Integers:
+    """Return for each element how many earlier ones are equal."""
+    order, counts = np.argsort(groups, kind="stable"), np.empty_like(groups)
+    counts[order] = np.arange(len(groups)) - np.searchsorted(groups[order], groups[order])
+    return counts
+
+
 class RelayTree:
     def __init__(
-        self,
-        shape: TreeShape,
-        relays: Sequence[int],
-        classes: Mapping[int, Reachability],
-        copy_times: Mapping[int, float],
+        self, shape: TreeShape, relays: Integers, leaves: Integers, classes: Integers, copy_times: Floats
     ) -> None:
-        """`relays` can connect to each other, and the best come first. The other nodes of `classes` are leaves.
+        """`relays` can connect to each other, and the best come first.
 
-        `copy_times` and all other times are in copies at the planned rate.
+        `classes`, `copy_times` and the attributes are indexed by node id. Times are in copies at the planned rate.
         """
-        self._shape, self._classes, self._relays = shape, classes, relays
-        self._bounds = list(itertools.accumulate(shape.shares, initial=0.0))
-        self._positions = [node * shape.stride % 1 for node in relays]  # By rank.
-        self.children: dict[int, list[int]] = {}  # In the order of the pushes: the largest subtree first.
-        self.leaf_fan_outs: dict[int, int] = {}  # By relay that can supply leaves, the children up to which it does.
-        ranks = sorted(range(len(relays)), key=self._positions.__getitem__)
-        self.roots = self._build_subtrees(ranks, [index / ROOT_COUNT for index in range(ROOT_COUNT + 1)])
-        self._attach_leaves([relays[rank] for rank in ranks])
-        self.parents = {child: node for node, children in self.children.items() for child in children}
-        self.arrival_times = dict.fromkeys(self.roots, 0.0)
-        for node in (visited := list(self.roots)):
-            for count, child in enumerate(self.children.get(node, ()), 1):
-                self.arrival_times[child] = self.arrival_times[node] + count * copy_times[node] + HOP_COPY_COUNT
-                visited.append(child)
-        self._arrival_order = sorted(relays, key=self.arrival_times.__getitem__)
+        self._classes, self._copy_times = classes, copy_times
+        self._positions = np.arange(len(classes)) * shape.stride % 1
+        self._parents = np.full(len(classes), NO_NODE)
+        self._arrival_times = np.full(len(classes), math.inf)
+        self.child_counts = np.zeros(len(classes), np.int64)
+        self.leaf_fan_outs = np.zeros(len(classes), np.int64)  # A relay takes leaves up to this many children.
+        self.roots: list[int] = []
+        self._attach_relays(relays, shape.shares)
+        for reachability in np.unique(classes[leaves]):
+            holders = relays[CONNECTABLE[reachability, classes[relays]]]
+            self._attach_leaves(leaves[classes[leaves] == reachability], holders if len(holders) else relays)
+        self._arrival_order = relays[np.argsort(self._arrival_times[relays], kind="stable")]
+
+    def get_arrival_time(self, node_id: int | None) -> float:
+        """It is infinite outside the tree."""
+        is_known = node_id is not None and node_id < len(self._classes)
+        return float(self._arrival_times[node_id]) if is_known else math.inf
+
+    def has_node(self, node_id: int | None) -> bool:
+        return self.get_arrival_time(node_id) < math.inf
 
     def can_connect(self, first: int, second: int) -> bool:
-        classes = self._classes
-        is_known = first != second and first in classes and second in classes
-        return is_known and can_connect(classes[first], classes[second])
+        is_known = first != second and self.has_node(first) and self.has_node(second)
+        return is_known and bool(CONNECTABLE[self._classes[first], self._classes[second]])
 
-    def list_sources(self, node_id: int) -> list[int]:
+    def list_sources(self, node_id: int | None) -> list[int]:
         """Return the parent of `node_id` or, for a root, the other roots."""
         if node_id in self.roots:
             return [node for node in self.roots if node != node_id]
-        return [self.parents[node_id]] if node_id in self.parents else []
+        return [int(self._parents[node_id])] if self.has_node(node_id) else []
+
+    def list_children(self, node_id: int | None) -> list[int]:
+        """Return them in the order of the pushes: the largest subtree first."""
+        if not (self.has_node(node_id) and self.child_counts[node_id]):
+            return []
+        return sorted(np.flatnonzero(self._parents == node_id).tolist(), key=self.get_arrival_time)
 
     def iterate_backups(self, node_id: int, generator: random.Random) -> Iterator[int]:
         """Yield relays to which `node_id` can connect, at random. Those that receive just before it come first."""
         order = self._arrival_order
-        end = bisect.bisect_left(order, self.arrival_times.get(node_id, math.inf), key=self.arrival_times.__getitem__)
-        near_nodes = order[end // 3 : max(end, 2 * ROOT_COUNT)]
-        near_nodes = generator.sample(near_nodes, min(NEAR_DRAW_COUNT, len(near_nodes)))
-        yield from (node for node in near_nodes if self.can_connect(node_id, node))
-        nodes = [node for node in order if self.can_connect(node_id, node)]
-        yield from generator.sample(nodes, len(nodes))
+        order = order[CONNECTABLE[self._classes[node_id], self._classes[order]] & (order != node_id)]
+        end = int(np.searchsorted(self._arrival_times[order], self._arrival_times[node_id]))
+        start, end = end // 3, max(end, 2 * ROOT_COUNT)
+        for nodes in (order[start:end].tolist(), order[:start].tolist(), order[end:].tolist()):
+            while nodes:
+                yield nodes.pop(generator.randrange(len(nodes)))
 
-    def _build_subtrees(self, ranks: list[int], bounds: list[float]) -> list[int]:
-        """Return the heads of the intervals between `bounds`. `ranks` are their nodes, ordered by position."""
-        if len(ranks) < len(bounds):
-            return [self._relays[rank] for rank in sorted(ranks)]
-        indices = [0, *(bisect.bisect_left(ranks, bound, key=self._positions.__getitem__) for bound in bounds[1:-1])]
-        heads = []
-        for index, (first, last) in enumerate(itertools.pairwise([*indices, len(ranks)])):
-            if members := ranks[first:last]:
-                members.remove(rank := min(members))
-                heads.append((-len(members), rank))
-                if members:
-                    start, width = bounds[index], bounds[index + 1] - bounds[index]
-                    inner_bounds = [start + width * bound for bound in self._bounds]
-                    self.children[self._relays[rank]] = self._build_subtrees(members, inner_bounds)
-        return [self._relays[rank] for _, rank in sorted(heads)]
+    def _attach_relays(self, nodes: Integers, child_shares: tuple[float, ...]) -> None:
+        """Each pass selects the heads of one level. The other nodes descend into the subtree of their interval."""
+        offsets, parents = self._positions[nodes], np.full(len(nodes), NO_NODE)
+        shares = np.full(ROOT_COUNT, 1 / ROOT_COUNT)
+        while len(nodes):
+            starts = np.cumsum(shares) - shares
+            slots = np.searchsorted(starts, offsets, side="right") - 1
+            offsets = (offsets - starts[slots]) / shares[slots]
+            is_direct = np.bincount(parents + 1)[parents + 1] <= len(shares)
+            intervals = np.where(is_direct, -1 - nodes, (parents + 1) * len(shares) + slots)
+            _, firsts, inverse, sizes = np.unique(intervals, return_index=True, return_inverse=True, return_counts=True)
+            heads = firsts[np.lexsort((firsts, -sizes))]
+            if self.roots:
+                self._add_edges(parents[heads], nodes[heads])
+            else:
+                self.roots, self._arrival_times[nodes[heads]] = nodes[heads].tolist(), 0
+            parents, shares = nodes[firsts][inverse], np.array(child_shares)
+            is_left = parents != nodes
+            nodes, offsets, parents = nodes[is_left], offsets[is_left], parents[is_left]
 
-    def _attach_leaves(self, relays: list[int]) -> None:
-        """Consistent hashing with bounded loads. `relays` are ordered by position."""
-        stride, leaves = self._shape.stride, defaultdict[Reachability, list[int]](list)
-        for node in sorted(self._classes.keys() - set(relays)):
-            leaves[self._classes[node]].append(node)
-        for reachability, nodes in leaves.items():
-            usable_classes = {other for other in range(16) if can_connect(reachability, other)}
-            holders = [node for node in relays if self._classes[node] in usable_classes] or relays
-            positions = [holder * stride % 1 for holder in holders]
-            child_counts = [len(self.children.get(holder, ())) for holder in holders]
-            max_count = math.ceil(LEAF_LOAD_FACTOR * (len(nodes) + sum(child_counts)) / len(holders))
-            free_counts = [max(0, max_count - count) for count in child_counts]
-            self.leaf_fan_outs.update(dict.fromkeys(holders, max_count))
-            for node in nodes:
-                index = bisect.bisect_left(positions, node * stride % 1) % len(holders)
-                while not free_counts[index]:
-                    index = (index + 1) % len(holders)
-                free_counts[index] -= 1
-                self.children.setdefault(holders[index], []).append(node)
+    def _attach_leaves(self, leaves: Integers, holders: Integers) -> None:
+        """Consistent hashing with bounded loads."""
+        holders = holders[np.argsort(self._positions[holders])]
+        max_count = math.ceil(LEAF_LOAD_FACTOR * (len(leaves) + self.child_counts[holders].sum()) / len(holders))
+        self.leaf_fan_outs[holders] = max_count
+        free_counts, indices = (max_count - self.child_counts[holders]).tolist(), []
+        for index in np.searchsorted(self._positions[holders], self._positions[leaves]).tolist():
+            while free_counts[index := index % len(holders)] <= 0:
+                index += 1
+            free_counts[index] -= 1
+            indices.append(index)
+        self._add_edges(holders[indices], leaves)
+
+    def _add_edges(self, parents: Integers, children: Integers) -> None:
+        copy_counts = self.child_counts[parents] + _count_predecessors(parents) + 1
+        delays = copy_counts * self._copy_times[parents] + HOP_COPY_COUNT
+        self._parents[children], self._arrival_times[children] = parents, self._arrival_times[parents] + delays
+        self.child_counts += np.bincount(parents, minlength=len(self._classes))

@@ -264,9 +264,10 @@ class Broadcast:
 
     def _estimate_push_delay(self, announcer: int) -> float:
         """Return the seconds from an announcement until the parent's push is overdue."""
-        node_id, times = self._local.node_id, self._tree.arrival_times
-        lead = times.get(node_id, 0) - times.get(announcer, math.inf) if node_id is not None else 0
-        return max(0, lead) * self._copy_seconds + REQUEST_DELAY_HOPS * self._local.timing.hop_seconds
+        lead = self._tree.get_arrival_time(self._local.node_id) - self._tree.get_arrival_time(announcer)
+        return (
+            lead if 0 < lead < math.inf else 0
+        ) * self._copy_seconds + REQUEST_DELAY_HOPS * self._local.timing.hop_seconds
 
     def _schedule_request(self, announcement: Announcement, seconds: float) -> None:
         self._timers.schedule(announcement, seconds, functools.partial(self._send_request, announcement))

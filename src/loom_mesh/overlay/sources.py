@@ -61,8 +61,8 @@ class Sources:
         self._active_nodes, self.unanswered_nodes = set(), set()
         self._failed_nodes.extend(node for node in silent_nodes if node in self._drawn_nodes)
         self._silent_epoch_counts = Counter({node: self._silent_epoch_counts[node] + 1 for node in silent_nodes})
-        self._planned_nodes = [[] if node_id is None else tree.list_sources(node_id) for tree in trees.trees]
-        self._drawn_nodes = self._draw_backups(node_id) if node_id is not None and node_id in trees.members else []
+        self._planned_nodes = [tree.list_sources(node_id) for tree in trees.trees]
+        self._drawn_nodes = self._draw_backups(node_id) if node_id is not None and trees.has_node(node_id) else []
         self.nodes = list(dict.fromkeys(itertools.chain(*self._planned_nodes, self._drawn_nodes)))
         self.has_proven_source = not active_nodes.isdisjoint(self.nodes)
         candidates = sorted(self.nodes, key=lambda node: (node not in active_nodes, node in silent_nodes))

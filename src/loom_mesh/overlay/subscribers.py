@@ -14,21 +14,23 @@ SUBSCRIBER_FACTOR = 8
 
 class Subscribers:
     def __init__(self, node_id: int | None, trees: BroadcastTrees) -> None:
-        self._node_id, self._trees = node_id, trees
         self._modes: dict[int, tuple[DeliveryMode, DeliveryMode]] = {}  # By node, the oldest first, and by `Stream`.
         self.nodes: list[list[int]] = [[] for _ in Stream]  # The planned children first.
         self.children: list[list[int]] = [[] for _ in Stream]
+        self.update_trees(node_id, trees)
 
     def update_trees(self, node_id: int | None, trees: BroadcastTrees) -> None:
-        self._node_id, self._trees = node_id, trees
-        self._modes = {node: modes for node, modes in self._modes.items() if node in trees.members}
+        """A relay may have to take over the leaves of another, so their even share counts as its fan-out too."""
+        self._planned_children = [tree.list_children(node_id) for tree in trees.trees]
+        self._fan_outs = [
+            max(MIN_FAN_OUT, len(children), int(tree.leaf_fan_outs[node_id]) if tree.has_node(node_id) else 0)
+            for tree, children in zip(trees.trees, self._planned_children, strict=True)
+        ]
+        self._modes = {node: modes for node, modes in self._modes.items() if trees.has_node(node)}
         self._sort_nodes()
 
     def get_limit(self, stream: Stream, factor: float) -> int:
-        """A relay may have to take over the leaves of another, so their even share counts too."""
-        node_id = self._node_id
-        leaf_fan_out = 0 if node_id is None else self._trees.trees[stream].leaf_fan_outs.get(node_id, 0)
-        return math.ceil(factor * max(MIN_FAN_OUT, leaf_fan_out, self._trees.count_children(node_id, stream)))
+        return math.ceil(factor * self._fan_outs[stream])
 
     def store_subscription(self, sender: int, subscription: BroadcastSubscription) -> bool:
         """Return whether `sender` has become a subscriber."""
@@ -41,8 +43,7 @@ class Subscribers:
 
     def _sort_nodes(self) -> None:
         """The planned children are served first, so hostile nodes cannot displace them."""
-        node_id, modes = self._node_id, self._modes
-        planned = [[] if node_id is None else tree.children.get(node_id, []) for tree in self._trees.trees]
+        planned, modes = self._planned_children, self._modes
         nodes = list(dict.fromkeys(node for nodes in (*planned, modes) for node in nodes if node in modes))
         for node in nodes[max(self.get_limit(stream, SUBSCRIBER_FACTOR) for stream in Stream) :]:
             del modes[node]

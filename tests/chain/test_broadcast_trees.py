@@ -1,0 +1,62 @@
+import numpy as np
+import pytest
+
+from loom_mesh.chain.broadcast_trees import CONSENSUS_SHAPE, OPERATION_SHAPE, BroadcastTrees, Stream
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels
+
+NODE_COUNT = 4000
+GENERATOR = np.random.default_rng(0)
+CLASSES = GENERATOR.choice([PUBLIC, PUNCHABLE, OUTBOUND_ONLY], NODE_COUNT, p=[0.28, 0.576, 0.144])
+SHARES, KEYS = GENERATOR.lognormal(-0.125, 0.5, NODE_COUNT), GENERATOR.integers(2**63, size=NODE_COUNT).tolist()
+AGGREGATORS = range(0, NODE_COUNT, 6)
+
+
+def create_trees(registry=range(NODE_COUNT), classes=CLASSES, shares=SHARES, absent_nodes=()):
+    return BroadcastTrees(registry, classes, shares, KEYS, AGGREGATORS, absent_nodes)
+
+
+def list_edges(trees, stream, registry=range(NODE_COUNT)):
+    return {(node, source) for node in registry for source in trees.trees[stream].list_sources(node)}
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 4, 5, 40, NODE_COUNT])
+def test_trees_span_the_registry_within_their_fan_out(node_count):
+    trees = create_trees(range(node_count))
+    for tree, shape in zip(trees.trees, (CONSENSUS_SHAPE, OPERATION_SHAPE), strict=True):
+        nodes = list(tree.roots)
+        for node in nodes:
+            nodes += tree.list_children(node)
+        assert sorted(nodes) == list(range(node_count)) and tree.child_counts.max() <= len(shape.shares)
+        assert not tree.has_node(node_count) and not tree.list_sources(None)
+
+
+def test_every_edge_can_connect_among_two_address_families():
+    other_classes = [combine_levels(0, PUNCHABLE), combine_levels(PUNCHABLE, PUNCHABLE), *CLASSES[:8]]
+    trees = create_trees(classes=np.resize(other_classes, NODE_COUNT))
+    assert all(trees.trees[stream].can_connect(*edge) for stream in Stream for edge in list_edges(trees, stream))
+
+
+def test_fast_nodes_relay_certificates_and_other_nodes_relay_operations():
+    consensus, operations = (tree.child_counts for tree in create_trees().trees)
+    assert np.average(SHARES, weights=consensus) > 1.35 * SHARES.mean()
+    assert np.sum((consensus >= 3) & (operations >= 3)) < 0.01 * NODE_COUNT
+    assert consensus[AGGREGATORS].mean() < 0.25 and operations[AGGREGATORS].mean() < 0.5
+
+
+def test_false_rates_gain_no_share_of_the_operations():
+    liars = np.flatnonzero(CLASSES == PUNCHABLE)[::6]
+    shares = SHARES.copy()
+    shares[liars] = 1000
+    assert create_trees(shares=shares).trees[Stream.OPERATIONS].child_counts[liars].mean() < 1
+
+
+@pytest.mark.parametrize("stream", Stream)
+def test_churn_changes_few_edges(stream):
+    registry = [node for node in range(NODE_COUNT) if node % 100 != 7]
+    edges = list_edges(create_trees(registry), stream, registry)
+    assert len(edges - list_edges(create_trees(), stream)) < 8 * (NODE_COUNT - len(registry))
+
+
+def test_absent_nodes_relay_nothing():
+    roots = [root for tree in create_trees().trees for root in tree.roots]
+    assert not any(tree.child_counts[roots].any() for tree in create_trees(absent_nodes=roots).trees)
