@@ -19,6 +19,16 @@ MAX_CONTRIBUTION_COUNT = 48  # Received for one topic: from a cell's voters, or 
 MAX_REPORT_COUNT = 6  # Sent for it.
 MAX_CELL_SIZE, MAX_INNER_RANGE_SIZE = 36, 1296  # Voters. The latter holds below the root of up to 7,776.
 MAX_COPY_COUNT = 4
+# How `network.budget` divides a window, and so what the planner can count on.
+USABLE_CAP_SHARE = 0.95  # The limit. The rest of the cap absorbs first contacts and keepalives.
+MAX_RESERVE_SHARE = 0.38  # Of the limit.
+USUAL_SHARE = 0.4  # Of the limit. Uploads for later blocks leave it to the rest of an epoch.
+DOWNLOAD_RESERVE_SHARE, SERVING_RESERVE_SHARE = 0.55, 0.8  # Of the reserve, what those accounts leave.
+
+
+def count_upload_bytes(limit_bytes: int, reserve_bytes: int) -> int:
+    """Return the uploads of one window after which those for later blocks wait."""
+    return int((1 - USUAL_SHARE) * limit_bytes - SERVING_RESERVE_SHARE * reserve_bytes)
 
 
 class Role(NamedTuple):

@@ -1,15 +1,17 @@
-"""One counter for all bytes of a window of the traffic cap. docs/protocol.md shows why the cap then holds.
+"""One counter for all bytes of a window of the traffic cap. docs/protocol.md lists what it bounds, and what escapes it.
 
-It counts, at IP level, what was sent and received, what is queued, and the largest reply to each open request. Each
-account may spend until that count reaches its level, and `FlowControl` revokes the peers' credit shortly before. What
-lies above a level is thus the reserve of the more urgent accounts.
+It counts, at IP level, what was sent and received, what is queued, and the largest reply to each open request. An
+account may spend only while `counter + exposure + its reserve <= limit`. The exposure is what the peers with credit can
+send before a revocation reaches them. The reserve is what the more urgent accounts need to end the epoch.
 """
 
 import statistics
 from collections import Counter, deque
 from collections.abc import Callable, Hashable
 from enum import IntEnum, auto
-from typing import Protocol
+from typing import NamedTuple, Protocol
+
+from loom_mesh.chain import byte_table
 
 
 class TrafficAccount(IntEnum):
@@ -35,57 +37,58 @@ class TrafficCounters(Protocol):
     def count_unsent_bytes(self) -> int: ...
 
 
-# The share of the reserve for failed views that each account leaves.
-_RESERVE_SHARES = {
-    TrafficAccount.CONSENSUS: 0.45,
-    TrafficAccount.TRANSPORT: 0.45,
-    TrafficAccount.POLLING: 0.55,
-    TrafficAccount.MEMBERSHIP: 0.55,
-    TrafficAccount.RETRY: 0.55,
-    TrafficAccount.RESYNC: 0.55,
-    TrafficAccount.BLOCK_DATA: 0.55,
-    TrafficAccount.SYNC: 0.8,
-    TrafficAccount.EXCHANGE: 1.0,
+class _Limits(NamedTuple):
+    """Of one account. All but the first are shares of the window's limit."""
+
+    reserve_share: float  # It leaves this share of the reserve for failed views.
+    opening_share: float  # In an overdue window, its messages open paths until all openings have cost this much.
+    guaranteed_share: float = 1.0  # Beyond it, the account gets only spare bytes...
+    max_share: float = 1.0  # ...and nothing beyond this. It bounds what peers can make a node spend.
+    upkeep_share: float = 0.0  # What each period of a long window adds to its level and to `max_share`.
+
+
+_LIMITS = {
+    TrafficAccount.FINALITY: _Limits(0.0, 0.11),
+    TrafficAccount.DECISION: _Limits(0.12, 0.11),
+    TrafficAccount.CONSENSUS: _Limits(0.45, 0.065),
+    TrafficAccount.TRANSPORT: _Limits(0.45, 1.0, 0.25, 0.25, 0.03),
+    TrafficAccount.POLLING: _Limits(0.55, 0.05, 0.15, 0.15, 0.015),
+    TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, 0.1, 0.3),
+    TrafficAccount.RETRY: _Limits(0.55, 0.065),
+    TrafficAccount.RESYNC: _Limits(0.55, 0.065),
+    TrafficAccount.BLOCK_DATA: _Limits(byte_table.DOWNLOAD_RESERVE_SHARE, 0.03),
+    TrafficAccount.SYNC: _Limits(byte_table.SERVING_RESERVE_SHARE, 0.0, 0.0),
+    TrafficAccount.EXCHANGE: _Limits(1.0, 0.0),
 }
+OPENING_BYTES = 700  # At both ends of a path and at its directory node.
+MAX_ADDED_RESERVE_SHARE = 0.27  # The rest of a reserve is for the same votes as the exposure, so the larger counts.
 # All further shares are of the limit.
-MAX_RESERVE_SHARE = 0.38
-SLACK_SHARE = 0.05  # From the limit to the cap. It absorbs first contacts and keepalives.
-_LEVEL_SHARES = {TrafficAccount.FINALITY: 1.03, TrafficAccount.DECISION: 0.945}
-UPKEEP_LEVEL_SHARE, GRANT_LEVEL_SHARE = 1.005, 1.02
+SLACK_SHARE = 1 / byte_table.USABLE_CAP_SHARE - 1  # From the limit to the cap.
+GRANT_SHARE = 0.02  # Of the slack. A revocation prevents more bytes than it costs.
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
-MAX_CREDIT_SHARE = 0.12  # Many keys could otherwise close all accounts with one message each.
-MIN_CREDIT_BYTES = 4000
+MAX_EXPOSURE_SHARE = 0.18  # Many keys could otherwise close all accounts with one message each.
 RENEWAL_SHARE = 0.5  # Per period of a stall, or missed epoch. P5 allows the whole cap for each.
-# Peers can make a node spend from these accounts, so each has a ceiling.
-_CEILING_SHARES = {TrafficAccount.TRANSPORT: 0.25, TrafficAccount.POLLING: 0.15, TrafficAccount.MEMBERSHIP: 0.3}
-MEMBERSHIP_SHARE = 0.1  # Beyond this guarantee, operations get only spare bytes.
-_UPKEEP_SHARES = {TrafficAccount.TRANSPORT: 0.03, TrafficAccount.POLLING: 0.015}  # Per period.
 MAX_INBOUND_SHARE = 0.7  # In a window that has exceeded the cap, further unrequested bytes close no account.
-USUAL_SHARE = 0.4  # EXCHANGE leaves it to the rest of an epoch. It is also assumed until windows have been measured.
-USUAL_SAMPLE_COUNT = 5
+USUAL_SAMPLE_COUNT = 7
 
 
 class TrafficBudget:
     def __init__(self, limit_bytes: int, counters: TrafficCounters) -> None:
         self._limit_bytes, self._counters = limit_bytes, counters
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
-        self._reserved_bytes = self._view_reserve_bytes = 0
-        self._window_limit_bytes = limit_bytes  # With its renewals.
-        self._upkeep_bytes: dict[TrafficAccount, int] = {}
-        self._usual_samples = deque([int(USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
+        self._reserved_bytes = 0
+        self.set_view_reserve(byte_table.RETRY_BYTES)
+        self._usual_samples = deque([int(byte_table.USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
+        self.exposure_bytes = 0  # What the peers with credit can still send before a revocation reaches them.
         self.window_index = self.epoch = 0
-        self._is_recovering = (
-            False  # No vote is refused, because the previous window has exceeded the cap or views fail.
-        )
         self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
 
     def start_window(self, epoch: int = 0) -> None:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
-        if not (self.has_failed_view or self.is_extended() or self.lag_epoch_count):
+        if not (self.is_extended() or self.lag_epoch_count):
             self._usual_samples.append(self._count_usual_bytes())
-        self._is_recovering = self._exceeds_limit(self._limit_bytes) and not self.lag_epoch_count
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._reset_window()
         self.on_allowance()
@@ -97,8 +100,9 @@ class TrafficBudget:
         self.on_allowance()
 
     def accept_all_votes(self) -> None:
-        if not self._is_recovering:
-            self._is_recovering = True
+        """The quorum seems to need this node, so its votes outrank the cap for the rest of the window."""
+        if not self._is_needed:
+            self._is_needed = True
             self.on_allowance()
 
     def is_extended(self) -> bool:
@@ -107,11 +111,11 @@ class TrafficBudget:
 
     def refill_upkeep(self) -> None:
         """Fund a few polls and paths beyond their levels. A node needs them to learn of the next block."""
-        self._upkeep_bytes = {account: int(share * self._limit_bytes) for account, share in _UPKEEP_SHARES.items()}
+        self._upkeep_bytes = {account: int(item.upkeep_share * self._limit_bytes) for account, item in _LIMITS.items()}
 
     def set_view_reserve(self, byte_count: int) -> None:
         """Keep `byte_count` free of the exchange, for views that may fail."""
-        self._view_reserve_bytes = min(byte_count, int(MAX_RESERVE_SHARE * self._limit_bytes))
+        self._view_reserve_bytes = min(byte_count, int(byte_table.MAX_RESERVE_SHARE * self._limit_bytes))
 
     def exclude_dropped(self, byte_count: int) -> None:
         """No account pays for `byte_count` received bytes that were dropped, or that no honest peer would send."""
@@ -137,7 +141,7 @@ class TrafficBudget:
     def get_available_bytes(self, account: TrafficAccount) -> int:
         byte_count = self._count_regular_bytes(account)
         if byte_count < (upkeep_bytes := self._upkeep_bytes.get(account, 0)):
-            byte_count = max(byte_count, min(upkeep_bytes, self._count_upkeep_room_bytes()))
+            byte_count = max(byte_count, min(upkeep_bytes, self._count_regular_bytes(TrafficAccount.FINALITY)))
         return max(0, byte_count)
 
     def count_spare_bytes(self) -> int:
@@ -146,27 +150,35 @@ class TrafficBudget:
         return self._count_free_bytes() - self._get_reserve_bytes(TrafficAccount.EXCHANGE) - expected_bytes
 
     def get_spent_share(self, account: TrafficAccount) -> float:
-        """`account` must have a ceiling."""
-        return self._spent_bytes[account] / (_CEILING_SHARES[account] * self._window_limit_bytes)
+        return self._spent_bytes[account] / (_LIMITS[account].max_share * self._window_limit_bytes)
 
     def get_limit_bytes(self) -> int:
         return self._window_limit_bytes
+
+    def can_open_path(self, account: TrafficAccount) -> bool:
+        """No credit stops a first contact. In an overdue epoch all nodes make some, so each sender limits its own."""
+        if not self.is_overdue or self.lag_epoch_count or self.is_extended():
+            return True
+        return self._opening_bytes + OPENING_BYTES <= _LIMITS[account].opening_share * self._limit_bytes
+
+    def record_opening(self) -> None:
+        self._opening_bytes += self.is_overdue * OPENING_BYTES
 
     def try_spend(self, account: TrafficAccount, byte_count: int) -> bool:
         """Charge a message that is about to be queued, if `account` can pay for it."""
         if byte_count > self.get_available_bytes(account):
             return False
-        if account in self._upkeep_bytes and byte_count > self._count_regular_bytes(account):
+        if self._upkeep_bytes.get(account) and byte_count > self._count_regular_bytes(account):
             self._upkeep_bytes[account] -= byte_count
         self._spent_bytes[account] += byte_count
         return True
 
     def try_spend_grant(self, byte_count: int) -> bool:
         """TRANSPORT pays, beyond its own level. Beyond the cap, grants stop at half of its ceiling."""
-        if self._is_over_cap():
+        if self._exceeds_cap(self._window_limit_bytes):
             has_room = self.get_spent_share(TrafficAccount.TRANSPORT) < 0.5
             return has_room and self.try_spend(TrafficAccount.TRANSPORT, byte_count)
-        is_spent = byte_count <= self._count_free_bytes() + (GRANT_LEVEL_SHARE - 1) * self._limit_bytes
+        is_spent = byte_count <= self._count_free_bytes() + GRANT_SHARE * self._limit_bytes
         self._spent_bytes[TrafficAccount.TRANSPORT] += is_spent * byte_count
         return is_spent
 
@@ -189,11 +201,12 @@ class TrafficBudget:
 
     def _reset_window(self) -> None:
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
-        self._window_limit_bytes, self._requested_bytes, self._excluded_bytes = self._limit_bytes, 0, 0
+        self._window_limit_bytes = self._limit_bytes  # With its renewals.
+        self._requested_bytes = self._excluded_bytes = self._opening_bytes = 0
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
-        self.has_failed_view = False  # The window is then no sample of a usual one.
+        self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
         self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
-        self.credit_bytes = 0  # What the known senders can still send before a revocation reaches them.
+        self._is_needed = False
         self._upkeep_bytes = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
@@ -201,42 +214,39 @@ class TrafficBudget:
 
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""
+        spent_bytes = self._spent_bytes[account]
         if account <= TrafficAccount.CONSENSUS and self._accepts_all_votes():
-            return self._window_limit_bytes - self._spent_bytes[account]
+            return self._window_limit_bytes - spent_bytes
         free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
-        spent_bytes, max_bytes = self._spent_bytes[account], _CEILING_SHARES.get(account, 1) * self._window_limit_bytes
-        match account:
-            case TrafficAccount.RESYNC:
-                return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
-            case TrafficAccount.SYNC:
-                max_bytes = max(self.sync_guarantee_bytes, spent_bytes + self.count_spare_bytes())
-            case TrafficAccount.MEMBERSHIP if spent_bytes + self.count_spare_bytes() < max_bytes:
-                max_bytes = max(MEMBERSHIP_SHARE * self._limit_bytes, spent_bytes + self.count_spare_bytes())
-            case TrafficAccount.EXCHANGE:  # Measured traffic would include the repairs that refused uploads cause.
-                spent_bytes += self._spent_bytes[TrafficAccount.BLOCK_DATA]
-                max_bytes -= USUAL_SHARE * self._limit_bytes + self._get_reserve_bytes(TrafficAccount.SYNC)
-        return min(free_bytes, int(max_bytes) - spent_bytes)
+        if account is TrafficAccount.RESYNC:
+            return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
+        return min(free_bytes, self._count_max_bytes(account) - spent_bytes)
 
-    def _count_upkeep_room_bytes(self) -> int:
-        if self._accepts_all_votes():
-            return self._limit_bytes
-        return self._count_free_bytes() + round((UPKEEP_LEVEL_SHARE - 1) * self._limit_bytes)
+    def _count_max_bytes(self, account: TrafficAccount) -> int:
+        """Return what `account` may spend in the whole window, whatever its level."""
+        if account is TrafficAccount.EXCHANGE:  # Measured traffic would include the repairs that refused uploads cause.
+            byte_count = byte_table.count_upload_bytes(self._limit_bytes, self._view_reserve_bytes)
+            return byte_count + self._count_renewed_bytes() - self._spent_bytes[TrafficAccount.BLOCK_DATA]
+        limits = _LIMITS[account]
+        max_bytes = limits.max_share * self._window_limit_bytes
+        if limits.guaranteed_share < limits.max_share:
+            guaranteed_bytes = limits.guaranteed_share * self._limit_bytes or self.sync_guarantee_bytes
+            max_bytes = min(max_bytes, max(guaranteed_bytes, self._spent_bytes[account] + self.count_spare_bytes()))
+        return int(max_bytes)
 
     def _get_reserve_bytes(self, account: TrafficAccount) -> int:
         """Return the free bytes at the level of `account`."""
-        if account in _LEVEL_SHARES:
-            return round((1 - _LEVEL_SHARES[account]) * self._limit_bytes)
-        return max(self._count_credit_bytes(), int(_RESERVE_SHARES[account] * self._view_reserve_bytes))
+        if not (share := _LIMITS[account].reserve_share):
+            return 0
+        exposure_bytes = min(self.exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
+        added_bytes = min(share, MAX_ADDED_RESERVE_SHARE) * self._view_reserve_bytes
+        return int(max(share * self._view_reserve_bytes, exposure_bytes + added_bytes))
 
-    def _count_credit_bytes(self) -> int:
-        """Once that credit is revoked, some of it pays for the paths on which the next commit certificate arrives."""
-        min_bytes = min(MIN_CREDIT_BYTES, int(MAX_CREDIT_SHARE * self._limit_bytes) // 2)
-        if self.credit_bytes <= min_bytes or self._is_over_cap():
-            return min_bytes
-        return min(self.credit_bytes, int(MAX_CREDIT_SHARE * self._limit_bytes))
+    def _count_renewed_bytes(self) -> int:
+        return self._window_limit_bytes - self._limit_bytes
 
     def _get_lag_bytes(self) -> int:
-        return max(0, (1 + self.lag_epoch_count) * self._limit_bytes - self._window_limit_bytes)
+        return max(0, self.lag_epoch_count * self._limit_bytes - self._count_renewed_bytes())
 
     def _count_sent_bytes(self) -> int:
         return self._counters.sent_bytes - self._start_sent_bytes
@@ -254,19 +264,16 @@ class TrafficBudget:
         )
 
     def _accepts_all_votes(self) -> bool:
-        """Refused votes lengthen an epoch, which fills more windows. So they end once they have not kept P5."""
-        return self._is_recovering or self._exceeds_limit(self._limit_bytes)
+        """A window that has exceeded the cap gains nothing by refusing votes, and a flood must not block them."""
+        return self._is_needed or self._exceeds_cap(self._limit_bytes)
 
-    def _is_over_cap(self) -> bool:
-        return self._exceeds_limit(self._window_limit_bytes)
-
-    def _exceeds_limit(self, limit_bytes: int) -> bool:
+    def _exceeds_cap(self, limit_bytes: int) -> bool:
         return self._count_sent_bytes() + self._count_inbound_bytes() > limit_bytes + SLACK_SHARE * self._limit_bytes
 
     def _count_free_bytes(self) -> int:
         inbound_bytes = self._count_inbound_bytes()
         max_inbound_bytes = int(MAX_INBOUND_SHARE * self._window_limit_bytes) + self._requested_bytes
-        if inbound_bytes > max_inbound_bytes and self._is_over_cap():
+        if inbound_bytes > max_inbound_bytes and self._exceeds_cap(self._window_limit_bytes):
             inbound_bytes = max_inbound_bytes
         outbound_bytes = self._count_sent_bytes() + self._counters.count_unsent_bytes()
         return self._window_limit_bytes - outbound_bytes - inbound_bytes - self._reserved_bytes

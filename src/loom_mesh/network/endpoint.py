@@ -122,6 +122,8 @@ class Endpoint:
         message = OutboundMessage(session, Kind.MESSAGE, payload, priority, tag)
         if not self._flow_control.is_requester(session):
             message.account = account
+        if self.budget.is_overdue and self._needs_opening(peer.transport_key):
+            self.budget.record_opening()
         if self._relay.try_send_message(message):
             return
         if introduction := self._create_introduction(session):
@@ -129,8 +131,19 @@ class Endpoint:
         self._paths.submit_message(message)
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
+        if not self.budget.can_open_path(account) and self._needs_opening(transport_key):
+            return True
         session = self._sessions.get_session(transport_key)
         return session is not None and not self._flow_control.has_credit(session, account)
+
+    def _needs_opening(self, transport_key: bytes) -> bool:
+        """Return whether a message would start a handshake or a lookup. Declared peers are opened anyway."""
+        session = self._sessions.get_session(transport_key)
+        if session and (
+            self._paths.has_waiting_messages(session) or (session.keys and self._paths.find_address(session))
+        ):
+            return False
+        return transport_key not in self._meter.neighbor_keys and not self.has_relay(transport_key)
 
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
         has_backlog = self.get_queued_bytes(Priority.BACKGROUND) > self.get_queued_bytes(Priority.CONTROL)

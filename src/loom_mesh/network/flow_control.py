@@ -15,7 +15,8 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
 from loom_mesh.network.sessions import Revocation, Session
 
-PEER_CREDIT_BYTES = 200  # A vote, and the datagram that revokes the credit.
+NOTICE_BYTES = 50  # A datagram that only revokes or grants credit.
+MIN_VOTE_BYTES, MAX_VOTE_BYTES = 150, 700  # Of the message that a voter is expected to send next.
 MIN_EXCESS_BYTES = 200
 _EXPIRY_EPOCHS = 4  # The blocks after a slow one follow within seconds.
 _EXPIRY_PERIODS = 2
@@ -23,20 +24,16 @@ _EXPIRY_PERIODS = 2
 
 @dataclass(slots=True)
 class _Sender:
-    """A peer that has sent in the current window."""
+    """A peer that has sent in the current window, or has voted in the previous one."""
 
     last_account: TrafficAccount  # The least urgent one that it has used.
     closed_account: TrafficAccount | None = None  # As this node last told it.
-    is_voter: bool = False  # It has sent messages of consensus, so more will follow.
-    received_bytes: int = 0
-    credit_bytes: int = 0  # Charged to the budget.
+    vote_bytes: int = 0  # Of its latest message of DECISION. The next topic will bring a similar one.
+    has_voted: bool = False  # In the current window.
+    exposure_bytes: int = 0  # Charged to the budget.
     excess_bytes: int = 0  # Received in closed accounts.
     max_excess_bytes: int = MIN_EXCESS_BYTES  # From then on, it gets a datagram that only revokes its credit.
     notice_time: float = math.inf  # Of the latest such datagram.
-
-
-def _stops_votes(closed_account: TrafficAccount | None) -> bool:
-    return closed_account is not None and closed_account <= TrafficAccount.CONSENSUS
 
 
 class FlowControl:
@@ -61,16 +58,16 @@ class FlowControl:
             return
         if (sender := self._senders.get(session)) is None:
             sender = self._senders[session] = _Sender(account)
-        sender.is_voter |= account <= TrafficAccount.CONSENSUS or account is TrafficAccount.RETRY
-        sender.received_bytes += self._request_bytes
-        self._charge_credit(sender)
+        if account is TrafficAccount.DECISION:
+            sender.vote_bytes, sender.has_voted = max(MIN_VOTE_BYTES, min(MAX_VOTE_BYTES, self._request_bytes)), True
+            self._charge_exposure(sender)
         sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
         if closed_account and account >= closed_account and session is self._requester:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
             sender.excess_bytes += self._request_bytes
             is_known = sender.closed_account is not None and account >= sender.closed_account
-            is_urgent = _stops_votes(closed_account) and not is_known
+            is_urgent = sender.vote_bytes > 0 and closed_account <= TrafficAccount.CONSENSUS and not is_known
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
 
     def record_reply(self, session: Session) -> None:
@@ -90,19 +87,15 @@ class FlowControl:
         if (sender := self._senders.get(session)) is None:
             return None
         sender.closed_account = self._find_revoked_account(sender)
-        self._charge_credit(sender)
+        self._charge_exposure(sender)
         return sender.closed_account
 
-    def _charge_credit(self, sender: _Sender) -> None:
-        """A peer that has only sent a query or a poll is left to the slack."""
-        if sender.is_voter:
-            credit_bytes = PEER_CREDIT_BYTES * (not _stops_votes(sender.closed_account))
-        else:
-            credit_bytes = PEER_CREDIT_BYTES * (
-                sender.received_bytes >= PEER_CREDIT_BYTES and not sender.closed_account
-            )
-        self._budget.credit_bytes += credit_bytes - sender.credit_bytes
-        sender.credit_bytes = credit_bytes
+    def _charge_exposure(self, sender: _Sender) -> None:
+        """Other senders lose their credit at a lower level, and the gap above it absorbs their last messages."""
+        has_credit = sender.vote_bytes and sender.closed_account is not TrafficAccount.DECISION
+        exposure_bytes = sender.vote_bytes + NOTICE_BYTES if has_credit else 0
+        self._budget.exposure_bytes += exposure_bytes - sender.exposure_bytes
+        sender.exposure_bytes = exposure_bytes
 
     def _find_revoked_account(self, sender: _Sender) -> TrafficAccount | None:
         """A peer learns only of accounts that it uses, because each revocation costs a grant later."""
@@ -112,7 +105,11 @@ class FlowControl:
     def _renew_grants(self) -> None:
         senders = list(self._senders.items())
         if self._window_index != self._budget.window_index:
-            self._window_index, self._senders = self._budget.window_index, {}
+            self._window_index, self._budget.exposure_bytes = self._budget.window_index, 0
+            voters = ((session, sender) for session, sender in senders if sender.has_voted)
+            self._senders = {key: _Sender(TrafficAccount.DECISION, vote_bytes=item.vote_bytes) for key, item in voters}
+            for sender in self._senders.values():
+                self._charge_exposure(sender)
         for session, sender in senders:
             sender.excess_bytes, sender.max_excess_bytes, sender.notice_time = 0, MIN_EXCESS_BYTES, math.inf
             if sender.closed_account and sender.closed_account != self._find_revoked_account(sender):

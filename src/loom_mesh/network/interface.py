@@ -95,7 +95,7 @@ class Transport(Protocol):
         """
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
-        """Return whether a peer has revoked this node's credit for `account`. A reply needs none."""
+        """Return whether a peer has revoked its credit for `account`, or that account may open no path to it."""
 
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
         """A peer has sent a message of `account`. Revoke its credit if the budget has closed that account."""

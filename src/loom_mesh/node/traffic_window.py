@@ -24,11 +24,13 @@ class TrafficWindow:
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
             self._budget.start_window(epoch)
 
-    def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int) -> None:
+    def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int, round_seconds: float) -> None:
         """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote.
 
         `has_quorum`: the views of a new round are still running, so P5 allows no renewal. Their votes are
         accepted first. A renewal still follows, since the views may fail for lack of a block's data.
+
+        `round_seconds`: by then, the other nodes have finalized the default block unless they need this one.
         """
         budget, now, epoch_seconds = self._budget, self._clock.time(), self._progress.timing.epoch_seconds
         closed_account = budget.find_closed_account() or TrafficAccount.EXCHANGE
@@ -47,6 +49,8 @@ class TrafficWindow:
         if is_stalled and (is_full or (is_paused and not has_quorum)):
             self._wait_time = min(self._wait_time, now)  # The default block may still end the epoch within the cap.
         period_seconds = self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)
+        if not budget.is_extended():
+            period_seconds = max(period_seconds, round_seconds)
         if now >= self._wait_time + period_seconds * (QUORUM_WAIT_PERIODS if has_quorum else 1):
             self._wait_time = now if is_paused else math.inf
             budget.renew_window()
