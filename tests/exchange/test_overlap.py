@@ -131,7 +131,6 @@ def test_planned_part_size_bounds_every_part_in_its_message(monkeypatch, mesh_se
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/paused-node-receives-pushes.md")
 def test_merger_that_is_paused_for_three_epochs_keeps_the_cap():
     """The pause ends just before the node is three blocks behind, so its window spans four epochs."""
     mesh_settings = ONE_ROUND | {"group_count": 12, "max_hostile_fraction": 0.02, "payload_bytes": 8000}

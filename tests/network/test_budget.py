@@ -3,9 +3,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.network.budget import MIN_CREDIT_BYTES, TrafficAccount, TrafficBudget
+from loom_mesh.chain.byte_table import RETRY_BYTES
+from loom_mesh.network.budget import OPENING_BYTES, TrafficAccount, TrafficBudget
 
-LIMIT_BYTES, CAP_BYTES = 100_000, 105_000
+LIMIT_BYTES, CAP_BYTES = 100_000, 105_263
 
 
 @pytest.fixture
@@ -45,7 +46,7 @@ def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counter
 def test_accounts_close_in_reverse_order_of_urgency_whatever_the_guarantee(budget, counters):
     closed_accounts, budget.sync_guarantee_bytes = {}, LIMIT_BYTES
     budget.set_view_reserve(20_000)
-    for counters.sent_bytes in range(0, LIMIT_BYTES + 1, 500):
+    for counters.sent_bytes in range(0, LIMIT_BYTES, 500):
         closed_accounts[budget.find_closed_account()] = None
         is_open = [budget.get_available_bytes(account) > 0 for account in TrafficAccount]
         assert is_open == sorted(is_open, reverse=True)
@@ -57,6 +58,7 @@ def test_accounts_close_in_reverse_order_of_urgency_whatever_the_guarantee(budge
 
 def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
     counters.received_bytes = 10 * LIMIT_BYTES
+    budget.set_view_reserve(10_000)
     assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
 
 
@@ -68,12 +70,32 @@ def test_flood_beyond_the_quota_of_a_peer_takes_nothing_from_any_account(budget,
     assert list(map(budget.get_available_bytes, TrafficAccount)) == available_bytes
 
 
-def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_sender(budget, counters):
-    budget.credit_bytes = 10_000
-    for counters.received_bytes in range(0, LIMIT_BYTES, 500):
-        if budget.find_closed_account() is TrafficAccount.CONSENSUS:
-            break
-    assert counters.received_bytes == 0.975 * LIMIT_BYTES - budget.credit_bytes
+@pytest.mark.parametrize("account", [TrafficAccount.DECISION, TrafficAccount.CONSENSUS])
+def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_sender(budget, counters, account):
+    closing_bytes = []
+    for budget.voter_exposure_bytes in (5000, 10_000):
+        counters.received_bytes = 0
+        while (budget.find_closed_account() or TrafficAccount.EXCHANGE) > account:
+            counters.received_bytes += 100
+        closing_bytes.append(counters.received_bytes + budget.voter_exposure_bytes)
+    assert closing_bytes[1] <= closing_bytes[0] < 0.975 * LIMIT_BYTES
+
+
+def test_overdue_window_opens_few_paths_and_keeps_the_last_for_votes(budget):
+    def count_openings(account):
+        count = 0
+        while count < 100 and budget.can_open_path(account):
+            budget.record_opening()
+            count += 1
+        return count
+
+    assert count_openings(TrafficAccount.BLOCK_DATA) == 100
+    budget.is_overdue = True
+    accounts = TrafficAccount.SYNC, TrafficAccount.BLOCK_DATA, TrafficAccount.POLLING, TrafficAccount.DECISION
+    counts = list(map(count_openings, accounts))
+    assert counts[0] == 0 < min(counts[1:]) and sum(counts) * OPENING_BYTES < LIMIT_BYTES / 8
+    budget.renew_window()
+    assert count_openings(TrafficAccount.SYNC) == 100
 
 
 def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
@@ -85,12 +107,11 @@ def test_window_beyond_the_cap_refuses_no_vote(budget, counters):
     assert budget.try_spend(TrafficAccount.CONSENSUS, 100)
 
 
-@pytest.mark.parametrize("previous_bytes", [LIMIT_BYTES, CAP_BYTES + 1])
-def test_window_after_an_overrun_refuses_no_vote(budget, counters, previous_bytes):
-    run_windows(budget, counters, [previous_bytes])
+def test_window_after_an_overrun_keeps_the_cap(budget, counters):
+    run_windows(budget, counters, [2 * CAP_BYTES])
     counters.sent_bytes += LIMIT_BYTES
-    assert budget.try_spend(TrafficAccount.CONSENSUS, 100) == (previous_bytes > CAP_BYTES)
-    assert (budget.find_closed_account() > TrafficAccount.CONSENSUS) == (previous_bytes > CAP_BYTES)
+    assert not budget.try_spend(TrafficAccount.CONSENSUS, 100)
+    assert budget.find_closed_account() is TrafficAccount.DECISION
 
 
 @pytest.mark.parametrize("sent_bytes", [LIMIT_BYTES, 3 * LIMIT_BYTES])
@@ -103,7 +124,7 @@ def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters,
 
 
 def test_upkeep_funds_polls_in_a_full_window_but_not_beyond_the_cap(budget, counters):
-    counters.sent_bytes = LIMIT_BYTES - 1000
+    counters.sent_bytes = LIMIT_BYTES - 1500
     budget.refill_upkeep()
     assert budget.try_spend(TrafficAccount.POLLING, 1500)
     assert not budget.try_spend(TrafficAccount.POLLING, 1)
@@ -145,14 +166,14 @@ def test_served_bytes_do_not_count_as_usual_traffic(budget, counters):
     for _ in range(5):
         assert budget.try_spend(TrafficAccount.SYNC, 30_000)
         run_windows(budget, counters, [50_000])
-    assert budget.count_spare_bytes() == LIMIT_BYTES - 20_000 - MIN_CREDIT_BYTES
+    assert budget.count_spare_bytes() == LIMIT_BYTES - 20_000 - RETRY_BYTES
 
 
 def test_exchange_that_fills_the_window_blocks_neither_serving_nor_a_resync(budget, counters):
     run_windows(budget, counters, [LIMIT_BYTES] * 5)
     budget.sync_guarantee_bytes = 9000
     assert budget.get_available_bytes(TrafficAccount.SYNC) == 9000
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES - MIN_CREDIT_BYTES
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES - int(0.55 * RETRY_BYTES)
 
 
 @pytest.mark.parametrize("inbound_bytes", [0, 90_000])

@@ -76,7 +76,7 @@ def test_reply_and_commit_certificate_need_no_credit(revoked_pair):
     assert receiver.payloads[-1] == bytes([TrafficAccount.SYNC])
 
 
-@pytest.mark.parametrize("account", [TrafficAccount.CONSENSUS, TrafficAccount.EXCHANGE])
+@pytest.mark.parametrize("account", [TrafficAccount.DECISION, TrafficAccount.CONSENSUS, TrafficAccount.EXCHANGE])
 def test_lagging_receiver_gets_one_window_of_bytes_from_many_senders(network, account):
     receiver, senders = network.add_host(peer_quota_bytes=7000), [network.add_host() for _ in range(50)]
     receiver.endpoint.budget.set_view_reserve(10_000)

@@ -19,12 +19,12 @@ class Node:
         self.progress = ProgressMonitor(clock, Timing(epoch_seconds, 0, period_seconds / 80, 2000), 5)
         self.window = TrafficWindow(clock, self.budget, self.progress, period_seconds, epoch=5)
 
-    def advance_time(self, seconds, is_stalled=True, has_quorum=False, certified_epoch=5):
+    def advance_time(self, seconds, is_stalled=True, has_quorum=False, certified_epoch=5, round_seconds=0):
         end_time = self.now + seconds
         while self.now < end_time:
-            self.window.handle_tick(is_stalled, has_quorum, certified_epoch)
+            self.window.handle_tick(is_stalled, has_quorum, certified_epoch, round_seconds)
             self.now += self.tick_seconds
-        self.window.handle_tick(is_stalled, has_quorum, certified_epoch)
+        self.window.handle_tick(is_stalled, has_quorum, certified_epoch, round_seconds)
 
 
 def test_paths_stay_funded_beyond_the_ceiling_of_their_account():
@@ -82,3 +82,12 @@ def test_full_window_accepts_the_votes_of_a_quorum_before_it_funds_downloads_aga
     assert node.budget.get_limit_bytes() == LIMIT_BYTES
     node.advance_time(42, has_quorum=True)
     assert node.budget.try_spend(TrafficAccount.RESYNC, 5000)
+
+
+def test_full_window_of_a_large_mesh_waits_for_the_default_block_of_the_others():
+    node = Node()
+    node.counters.sent_bytes = LIMIT_BYTES
+    node.advance_time(90, round_seconds=100)
+    assert not node.budget.try_spend(TrafficAccount.DECISION, 1000)
+    node.advance_time(12, round_seconds=100)
+    assert node.budget.try_spend(TrafficAccount.DECISION, 1000)

@@ -51,7 +51,7 @@ _LIMITS = {
     TrafficAccount.FINALITY: _Limits(0.0, 0.11),
     TrafficAccount.DECISION: _Limits(0.12, 0.11),
     TrafficAccount.CONSENSUS: _Limits(0.45, 0.065),
-    TrafficAccount.TRANSPORT: _Limits(0.45, 1.0, 0.25, 0.25, 0.03),
+    TrafficAccount.TRANSPORT: _Limits(0.45, 0.05, 0.25, 0.25, 0.03),
     TrafficAccount.POLLING: _Limits(0.55, 0.05, 0.15, 0.15, 0.015),
     TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, 0.1, 0.3),
     TrafficAccount.RETRY: _Limits(0.55, 0.065),
@@ -61,10 +61,10 @@ _LIMITS = {
     TrafficAccount.EXCHANGE: _Limits(1.0, 0.0),
 }
 OPENING_BYTES = 700  # At both ends of a path and at its directory node.
-MAX_ADDED_RESERVE_SHARE = 0.27  # The rest of a reserve is for the same votes as the exposure, so the larger counts.
+VOTER_EXPOSURE_FACTOR = 1.6  # Below DECISION: the voters will send the next topic, and most of another one.
 # All further shares are of the limit.
 SLACK_SHARE = 1 / byte_table.USABLE_CAP_SHARE - 1  # From the limit to the cap.
-GRANT_SHARE = 0.02  # Of the slack. A revocation prevents more bytes than it costs.
+SPENT_SLACK_SHARE = 0.02  # See `try_spend_slack`.
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
 MAX_EXPOSURE_SHARE = 0.18  # Many keys could otherwise close all accounts with one message each.
 RENEWAL_SHARE = 0.5  # Per period of a stall, or missed epoch. P5 allows the whole cap for each.
@@ -80,7 +80,8 @@ class TrafficBudget:
         self.set_view_reserve(byte_table.RETRY_BYTES)
         self._usual_samples = deque([int(byte_table.USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
-        self.exposure_bytes = 0  # What the peers with credit can still send before a revocation reaches them.
+        # What the peers with credit can still send before a revocation reaches them.
+        self.voter_exposure_bytes = self.other_exposure_bytes = 0
         self.window_index = self.epoch = 0
         self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
@@ -173,12 +174,15 @@ class TrafficBudget:
         self._spent_bytes[account] += byte_count
         return True
 
-    def try_spend_grant(self, byte_count: int) -> bool:
-        """TRANSPORT pays, beyond its own level. Beyond the cap, grants stop at half of its ceiling."""
+    def try_spend_slack(self, byte_count: int) -> bool:
+        """Charge a datagram without which a peer would send more: a revocation, or a proof that a path works.
+
+        TRANSPORT pays, beyond its own level. Beyond the cap, these stop at half of its ceiling.
+        """
         if self._exceeds_cap(self._window_limit_bytes):
             has_room = self.get_spent_share(TrafficAccount.TRANSPORT) < 0.5
             return has_room and self.try_spend(TrafficAccount.TRANSPORT, byte_count)
-        is_spent = byte_count <= self._count_free_bytes() + GRANT_SHARE * self._limit_bytes
+        is_spent = byte_count <= self._count_free_bytes() + SPENT_SLACK_SHARE * self._limit_bytes
         self._spent_bytes[TrafficAccount.TRANSPORT] += is_spent * byte_count
         return is_spent
 
@@ -238,9 +242,12 @@ class TrafficBudget:
         """Return the free bytes at the level of `account`."""
         if not (share := _LIMITS[account].reserve_share):
             return 0
-        exposure_bytes = min(self.exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
-        added_bytes = min(share, MAX_ADDED_RESERVE_SHARE) * self._view_reserve_bytes
-        return int(max(share * self._view_reserve_bytes, exposure_bytes + added_bytes))
+        exposure_bytes = self.voter_exposure_bytes
+        if account > TrafficAccount.DECISION:
+            exposure_bytes += max(self.other_exposure_bytes, int((VOTER_EXPOSURE_FACTOR - 1) * exposure_bytes))
+        byte_count = _LIMITS[TrafficAccount.DECISION].reserve_share * self._view_reserve_bytes
+        byte_count += min(exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
+        return int(max(share * self._view_reserve_bytes, byte_count))
 
     def _count_renewed_bytes(self) -> int:
         return self._window_limit_bytes - self._limit_bytes

@@ -45,6 +45,7 @@ from loom_mesh.network.wire import Kind
 _DIAL_BYTES = 39  # Over IPv4.
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_EXPECTED_DUPLICATES = 64
+_MAX_KEEPALIVE_BYTES = 1
 _MAX_PATH_QUEUE_SECONDS = 4.0
 _MAX_SESSIONLESS_ATTEMPTS = 3
 
@@ -131,8 +132,10 @@ class Endpoint:
         self._paths.submit_message(message)
 
     def is_throttled(self, transport_key: bytes, account: TrafficAccount) -> bool:
-        if not self.budget.can_open_path(account) and self._needs_opening(transport_key):
-            return True
+        is_unfunded = not self.budget.can_open_path(account) and self._needs_opening(transport_key)
+        return is_unfunded or self.is_revoked(transport_key, account)
+
+    def is_revoked(self, transport_key: bytes, account: TrafficAccount) -> bool:
         session = self._sessions.get_session(transport_key)
         return session is not None and not self._flow_control.has_credit(session, account)
 
@@ -541,6 +544,7 @@ class Endpoint:
         """These datagrams have no header and are too small to need pacing."""
         byte_count = wire.count_ip_bytes(data, address)
         is_charged = self.budget.try_spend(TrafficAccount.TRANSPORT, byte_count)
+        is_charged = is_charged or (len(data) <= _MAX_KEEPALIVE_BYTES and self.budget.try_spend_slack(byte_count))
         self.sent_bytes += is_charged * byte_count
         return is_charged
 
@@ -574,7 +578,7 @@ class Endpoint:
             return 0
         byte_count = message.get_wire_bytes() + (kind is Kind.PATH)  # It may carry a revocation.
         if account is TrafficAccount.FINALITY:
-            if not self.budget.try_spend_grant(byte_count):
+            if not self.budget.try_spend_slack(byte_count):
                 return 0
         elif account and not self.budget.try_spend(account, byte_count):
             return 0

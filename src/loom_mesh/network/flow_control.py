@@ -30,7 +30,8 @@ class _Sender:
     closed_account: TrafficAccount | None = None  # As this node last told it.
     vote_bytes: int = 0  # Of its latest message of DECISION. The next topic will bring a similar one.
     has_voted: bool = False  # In the current window.
-    exposure_bytes: int = 0  # Charged to the budget.
+    received_bytes: int = 0
+    exposure_bytes: tuple[int, int] = (0, 0)  # Charged to the budget, as a voter and as another sender.
     excess_bytes: int = 0  # Received in closed accounts.
     max_excess_bytes: int = MIN_EXCESS_BYTES  # From then on, it gets a datagram that only revokes its credit.
     notice_time: float = math.inf  # Of the latest such datagram.
@@ -60,14 +61,16 @@ class FlowControl:
             sender = self._senders[session] = _Sender(account)
         if account is TrafficAccount.DECISION:
             sender.vote_bytes, sender.has_voted = max(MIN_VOTE_BYTES, min(MAX_VOTE_BYTES, self._request_bytes)), True
-            self._charge_exposure(sender)
+        sender.received_bytes += self._request_bytes
+        self._charge_exposure(sender)
         sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
         if closed_account and account >= closed_account and session is self._requester:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
             sender.excess_bytes += self._request_bytes
             is_known = sender.closed_account is not None and account >= sender.closed_account
-            is_urgent = sender.vote_bytes > 0 and closed_account <= TrafficAccount.CONSENSUS and not is_known
+            urgent_account = TrafficAccount.CONSENSUS if any(sender.exposure_bytes) else TrafficAccount.DECISION
+            is_urgent = closed_account <= urgent_account and not is_known
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
 
     def record_reply(self, session: Session) -> None:
@@ -91,11 +94,14 @@ class FlowControl:
         return sender.closed_account
 
     def _charge_exposure(self, sender: _Sender) -> None:
-        """Other senders lose their credit at a lower level, and the gap above it absorbs their last messages."""
-        has_credit = sender.vote_bytes and sender.closed_account is not TrafficAccount.DECISION
-        exposure_bytes = sender.vote_bytes + NOTICE_BYTES if has_credit else 0
-        self._budget.exposure_bytes += exposure_bytes - sender.exposure_bytes
-        sender.exposure_bytes = exposure_bytes
+        """A peer that has only sent a query or a poll is left to the slack."""
+        is_voter = sender.vote_bytes and sender.closed_account is not TrafficAccount.DECISION
+        is_other = not (sender.vote_bytes or sender.closed_account) and sender.received_bytes > MIN_EXCESS_BYTES
+        voter_bytes = sender.vote_bytes + NOTICE_BYTES if is_voter else 0
+        other_bytes = MIN_VOTE_BYTES + NOTICE_BYTES if is_other else 0
+        self._budget.voter_exposure_bytes += voter_bytes - sender.exposure_bytes[0]
+        self._budget.other_exposure_bytes += other_bytes - sender.exposure_bytes[1]
+        sender.exposure_bytes = voter_bytes, other_bytes
 
     def _find_revoked_account(self, sender: _Sender) -> TrafficAccount | None:
         """A peer learns only of accounts that it uses, because each revocation costs a grant later."""
@@ -105,7 +111,8 @@ class FlowControl:
     def _renew_grants(self) -> None:
         senders = list(self._senders.items())
         if self._window_index != self._budget.window_index:
-            self._window_index, self._budget.exposure_bytes = self._budget.window_index, 0
+            self._window_index = self._budget.window_index
+            self._budget.voter_exposure_bytes = self._budget.other_exposure_bytes = 0
             voters = ((session, sender) for session, sender in senders if sender.has_voted)
             self._senders = {key: _Sender(TrafficAccount.DECISION, vote_bytes=item.vote_bytes) for key, item in voters}
             for sender in self._senders.values():

@@ -8,6 +8,7 @@ import math
 import random
 from collections.abc import Iterable, Mapping
 
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.keepalives import Keepalives
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.paths import PathManager
@@ -41,7 +42,7 @@ class Neighbors:
 
     def maintain_paths(self) -> None:
         """Call regularly."""
-        paths, now = self._paths, self._paths.clock.time()
+        paths, budget, now = self._paths, self._paths.sender.budget, self._paths.clock.time()
         for times in (self._current_times, self._upcoming_times):
             for key, opening_time in times.items():
                 if (session := paths.sessions.open_session(key)) is None:
@@ -49,8 +50,13 @@ class Neighbors:
                 if paths.is_open(session):
                     self._keepalives.keep_open(session)
                 elif now >= opening_time and paths.may_attempt(session):
-                    is_funded = times is self._current_times or paths.sender.budget.count_spare_bytes() > 0
+                    if times is self._current_times:
+                        is_funded = budget.can_open_path(TrafficAccount.TRANSPORT)
+                    else:
+                        is_funded = not budget.is_overdue and budget.count_spare_bytes() > 0
                     if is_funded and (session.path.attempt_count or self._try_count_opening()):
+                        if not session.path.attempt_count:
+                            budget.record_opening()
                         paths.attempt_connection(session)
 
     def _compute_delay(self, peer_key: bytes) -> float:

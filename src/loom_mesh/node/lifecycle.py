@@ -8,6 +8,7 @@ from loom_mesh.chain.records import Certificate
 from loom_mesh.membership.machine import DepartureEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
+from loom_mesh.node.later_certificates import LaterCertificates
 from loom_mesh.node.network_upkeep import NetworkUpkeep
 from loom_mesh.node.pipeline import Pipeline
 from loom_mesh.node.registrar import Registrar
@@ -30,6 +31,7 @@ class Lifecycle:
         self._timers, self._network = Timers(services.outbox), NetworkUpkeep(services)
         self.finalizer = Finalizer(services, self._network, self._advance_tip)
         self._pipeline = Pipeline(services, signing, self.finalizer, late_credit)
+        self._later_certificates = LaterCertificates(services)
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self.is_leaving = False
         services.effects.subscribe(LedgerAdvanced, self._handle_entries)
@@ -112,10 +114,11 @@ class Lifecycle:
         if is_live and self._was_live:
             services.estimator.record_epoch(services.progress.count_idle_seconds(), certificate.topic.index > 0)
         services.poller.close_epoch()
-        services.tip, self._was_live = tip, is_live
+        services.tip = tip
         services.progress.record_finalization(tip.state.epoch)
         services.update_local_state()
         local = services.local
+        self._was_live = is_live = not self._later_certificates.check_successor() and is_live
         services.outbox.record_event(
             "finalized",
             epoch=tip.state.epoch,

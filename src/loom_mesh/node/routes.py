@@ -48,6 +48,7 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.node.consensus_accounts import ConsensusAccounts
 from loom_mesh.node.late_credit import LateCredit
+from loom_mesh.node.later_certificates import EarlyCertificateReceived
 from loom_mesh.node.message_router import MessageRouter, create_receiver
 from loom_mesh.node.sender_classes import SenderClasses
 from loom_mesh.node.services import Services
@@ -71,6 +72,8 @@ def _add_consensus_routes(
     def compare_certificate(node_id: int, certificate: Certificate) -> None:
         peer, epoch_seconds = services.local.get_peer(node_id), services.local.timing.epoch_seconds
         services.forks.handle_comparison(peer, ChainComparison(certificate), epoch_seconds)
+        if certificate.topic.epoch == services.tip.state.epoch + 2:
+            services.outbox.emit(EarlyCertificateReceived(node_id, certificate))
 
     accounts = ConsensusAccounts(services.consensus)
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)

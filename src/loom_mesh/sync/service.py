@@ -18,6 +18,7 @@ from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import RunReader
+from loom_mesh.sync.busy_nodes import find_busy_nodes
 from loom_mesh.sync.catch_up.backpressure import Backpressure
 from loom_mesh.sync.catch_up.ledger import Ledger
 from loom_mesh.sync.catch_up.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
@@ -64,7 +65,7 @@ class SyncService:
     ) -> None:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
         self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
-        self._sources = SourceSelector(transport, local.key.transport_key)
+        self._sources = SourceSelector(transport, local.key.transport_key, local.plan.uplink_bytes_per_second)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._mesh_epoch = local.state.epoch
         self._served_epoch = -1
@@ -272,6 +273,10 @@ class SyncService:
         state, local = self.ledger.state, self._local
         if state.epoch != self._served_epoch or local.progress.is_ledger_overdue():
             self._served_epoch = state.epoch
+            is_current = state.epoch == local.state.epoch  # Otherwise this node has no role.
+            self.server.is_busy = is_current and local.node_id in find_busy_nodes(
+                state, local.plan.uplink_bytes_per_second
+            )
             self.server.start_window(state, local.timing.epoch_seconds, self._checkpoint_bytes)
 
     def _continue_history(self) -> None:

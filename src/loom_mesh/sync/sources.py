@@ -6,6 +6,7 @@ from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.interface import Transport
+from loom_mesh.sync.busy_nodes import find_busy_nodes
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
 
 MAX_CLAIMANT_COUNT = 8
@@ -16,8 +17,8 @@ NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a fe
 
 
 class SourceSelector:
-    def __init__(self, transport: Transport, own_key: bytes) -> None:
-        self._transport, self._own_key = transport, own_key
+    def __init__(self, transport: Transport, own_key: bytes, planned_bytes_per_second: float) -> None:
+        self._transport, self._own_key, self._planned_bytes_per_second = transport, own_key, planned_bytes_per_second
         self.claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
         self.applicants: dict[bytes, None] = {}  # The latest admitted peers without an account that have polled.
         self._version: tuple[int, int] | None = None
@@ -73,6 +74,7 @@ class SourceSelector:
             return
         self._version, self._public_keys, self._other_keys, self._unconnectable_keys = version, [], [], []
         node_ids = shuffle_nodes(state.registry, "sources", self._own_key)
+        node_ids = sorted(node_ids, key=find_busy_nodes(state, self._planned_bytes_per_second).__contains__)
         for node_id in sorted(node_ids, key=state.missed_heartbeats.__contains__):
             key, other = state.accounts[node_id].identity.transport_key, state.accounts[node_id].profile.reachability
             if key != self._own_key and can_connect(reachability, other):

@@ -86,6 +86,7 @@ class SyncServer:
         self._extra_slot_count = self._admitted_bytes = self._affordable_bytes = 0
         self._shortage_count = self._min_quota_bytes = 0
         self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
+        self.is_busy = False  # This node has a heavy role, and enough others have none. It serves only what is urgent.
 
     def list_requested_snapshots(self) -> list[int]:
         return sorted(self._snapshot_pins, reverse=True)
@@ -180,7 +181,7 @@ class SyncServer:
         if not self._overdue_count:
             step = 1 if budget.count_spare_bytes() < needed_bytes else -1
             self._shortage_count = max(0, min(MAX_SHORTAGE_COUNT, self._shortage_count + step))
-        is_short = 2 * self._shortage_count >= MAX_SHORTAGE_COUNT and not self._is_overdue()
+        is_short = 2 * self._shortage_count >= MAX_SHORTAGE_COUNT and not (self._is_overdue() or self.is_busy)
         if is_short or self._min_quota_bytes:
             self._min_quota_bytes = is_short * (needed_bytes + plan.urgent_sync_bytes)
             budget.sync_guarantee_bytes = self._min_quota_bytes
@@ -201,6 +202,7 @@ class SyncServer:
             quota_bytes = max(quota_bytes, self._count_dependent_bytes())
         if self._is_overdue():  # Only voters are served, and a missing part can be what fails the views.
             has_quota, quota_bytes = self._is_voter_request(peer, key), plan.max_sync_bytes + plan.voter_sync_bytes
+        has_quota &= not self.is_busy or self._is_voter_request(peer, key)
         self._transport.budget.sync_guarantee_bytes = max(self._min_quota_bytes, has_quota * quota_bytes)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
@@ -306,6 +308,8 @@ class SyncServer:
         budget, size = self._transport.budget, self._chunks.estimate_size(key)
         is_voter = self._is_voter_request(peer, key)
         if size is None or (self._is_overdue() and not is_voter):
+            return None
+        if self.is_busy and not (self._is_urgent(peer, key) or budget.is_extended() or self._state.is_finished):
             return None
         if 0 < self._overdue_count < LONG_PAUSE_WINDOWS and self._state.find_node_id(peer) not in self._state.registry:
             return None
