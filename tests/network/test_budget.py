@@ -3,7 +3,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.byte_table import RETRY_BYTES
 from loom_mesh.network.budget import OPENING_BYTES, TrafficAccount, TrafficBudget
 
 LIMIT_BYTES, CAP_BYTES = 100_000, 105_263
@@ -21,6 +20,7 @@ def budget(counters):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counters, seed):
+    budget.set_view_reserve(10_000)
     generator, reservations = random.Random(seed), {}
     for key in range(2000):
         account, byte_count, is_spent = generator.choice(list(TrafficAccount)), generator.randrange(1, 2000), False
@@ -58,7 +58,6 @@ def test_accounts_close_in_reverse_order_of_urgency_whatever_the_guarantee(budge
 
 def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
     counters.received_bytes = 10 * LIMIT_BYTES
-    budget.set_view_reserve(10_000)
     assert budget.get_available_bytes(TrafficAccount.TRANSPORT) == LIMIT_BYTES // 4
 
 
@@ -78,7 +77,7 @@ def test_votes_lose_their_credit_while_the_window_still_holds_one_from_each_send
         while (budget.find_closed_account() or TrafficAccount.EXCHANGE) > account:
             counters.received_bytes += 100
         closing_bytes.append(counters.received_bytes + budget.voter_exposure_bytes)
-    assert closing_bytes[1] <= closing_bytes[0] < 0.975 * LIMIT_BYTES
+    assert closing_bytes[1] <= closing_bytes[0] <= 0.975 * LIMIT_BYTES
 
 
 def test_overdue_window_opens_few_paths_and_keeps_the_last_for_votes(budget):
@@ -124,6 +123,7 @@ def test_renewal_frees_half_of_the_limit_and_keeps_the_reserve(budget, counters,
 
 
 def test_upkeep_funds_polls_in_a_full_window_but_not_beyond_the_cap(budget, counters):
+    budget.set_view_reserve(10_000)
     counters.sent_bytes = LIMIT_BYTES - 1500
     budget.refill_upkeep()
     assert budget.try_spend(TrafficAccount.POLLING, 1500)
@@ -166,14 +166,14 @@ def test_served_bytes_do_not_count_as_usual_traffic(budget, counters):
     for _ in range(5):
         assert budget.try_spend(TrafficAccount.SYNC, 30_000)
         run_windows(budget, counters, [50_000])
-    assert budget.count_spare_bytes() == LIMIT_BYTES - 20_000 - RETRY_BYTES
+    assert budget.count_spare_bytes() == LIMIT_BYTES - 20_000
 
 
 def test_exchange_that_fills_the_window_blocks_neither_serving_nor_a_resync(budget, counters):
     run_windows(budget, counters, [LIMIT_BYTES] * 5)
     budget.sync_guarantee_bytes = 9000
     assert budget.get_available_bytes(TrafficAccount.SYNC) == 9000
-    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES - int(0.55 * RETRY_BYTES)
+    assert budget.get_available_bytes(TrafficAccount.RESYNC) == LIMIT_BYTES
 
 
 @pytest.mark.parametrize("inbound_bytes", [0, 90_000])

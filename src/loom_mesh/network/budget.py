@@ -76,8 +76,7 @@ class TrafficBudget:
     def __init__(self, limit_bytes: int, counters: TrafficCounters) -> None:
         self._limit_bytes, self._counters = limit_bytes, counters
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
-        self._reserved_bytes = 0
-        self.set_view_reserve(byte_table.RETRY_BYTES)
+        self._reserved_bytes = self._view_reserve_bytes = 0
         self._usual_samples = deque([int(byte_table.USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         # What the peers with credit can still send before a revocation reaches them.
@@ -246,7 +245,8 @@ class TrafficBudget:
         if account > TrafficAccount.DECISION:
             exposure_bytes += max(self.other_exposure_bytes, int((VOTER_EXPOSURE_FACTOR - 1) * exposure_bytes))
         byte_count = _LIMITS[TrafficAccount.DECISION].reserve_share * self._view_reserve_bytes
-        byte_count += min(exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
+        if not self._exceeds_cap(self._window_limit_bytes):
+            byte_count += min(exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
         return int(max(share * self._view_reserve_bytes, byte_count))
 
     def _count_renewed_bytes(self) -> int:
