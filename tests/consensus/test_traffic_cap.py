@@ -93,12 +93,6 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     assert simulation.run_to_epoch(9)
     assert simulation.monitor.chain[8].entry.certificate.topic.index >= failure_count * VIEWS_PER_ROUND
     max_bytes, cap_bytes = max(simulation.monitor.records.window_bytes), simulation.genesis.plan.traffic_cap_bytes
-    if (outbound_only_fraction, failure_count) == (0.8, 3):
-        assert max_bytes < 1.55 * cap_bytes  # The expected failure must not hide a further regression.
-        reason = "P5: three failed rounds on home links cost 120 kB, which exceeds even the bound of 1.3 caps"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-        assert max_bytes < 1.3 * cap_bytes
-        return
     if is_open:
         assert max_bytes < 1.3 * cap_bytes  # The expected failure must not hide a larger excess.
         request.applymarker(EXCEEDS_CAP)

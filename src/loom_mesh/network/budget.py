@@ -85,6 +85,19 @@ class TrafficBudget:
         self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
 
+    def _reset_window(self) -> None:
+        self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
+        self._window_limit_bytes = self._limit_bytes  # With its renewals.
+        self._requested_bytes = self._excluded_bytes = self._opening_bytes = 0
+        self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
+        self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
+        self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
+        self._is_needed = False  # See `accept_all_votes`.
+        self._upkeep_bytes: dict[TrafficAccount, int] = {}
+        self._spent_bytes: Counter[TrafficAccount] = Counter()
+        for account, byte_count in self._reservations.values():
+            self._spent_bytes[account] += byte_count
+
     def start_window(self, epoch: int = 0) -> None:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
         if not (self.is_extended() or self.lag_epoch_count):
@@ -201,19 +214,6 @@ class TrafficBudget:
             self._reserved_bytes -= byte_count
             self._spent_bytes[account] += received_bytes - byte_count
             self._requested_bytes += received_bytes
-
-    def _reset_window(self) -> None:
-        self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
-        self._window_limit_bytes = self._limit_bytes  # With its renewals.
-        self._requested_bytes = self._excluded_bytes = self._opening_bytes = 0
-        self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
-        self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
-        self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
-        self._is_needed = False
-        self._upkeep_bytes = {}
-        self._spent_bytes: Counter[TrafficAccount] = Counter()
-        for account, byte_count in self._reservations.values():
-            self._spent_bytes[account] += byte_count
 
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""

@@ -69,8 +69,8 @@ class FlowControl:
                 sender.excess_bytes = sender.max_excess_bytes = 0
             sender.excess_bytes += self._request_bytes
             is_known = sender.closed_account is not None and account >= sender.closed_account
-            urgent_account = TrafficAccount.CONSENSUS if any(sender.exposure_bytes) else TrafficAccount.DECISION
-            is_urgent = closed_account <= urgent_account and not is_known
+            is_worthwhile = any(sender.exposure_bytes) or self._request_bytes > 2 * NOTICE_BYTES
+            is_urgent = closed_account <= TrafficAccount.CONSENSUS and is_worthwhile and not is_known
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
 
     def record_reply(self, session: Session) -> None:

@@ -73,8 +73,8 @@ class SourceSelector:
         if version == self._version:
             return
         self._version, self._public_keys, self._other_keys, self._unconnectable_keys = version, [], [], []
-        node_ids = shuffle_nodes(state.registry, "sources", self._own_key)
-        node_ids = sorted(node_ids, key=find_busy_nodes(state, self._planned_bytes_per_second).__contains__)
+        busy_nodes = find_busy_nodes(state, self._planned_bytes_per_second)
+        node_ids = sorted(shuffle_nodes(state.registry, "sources", self._own_key), key=busy_nodes.__contains__)
         for node_id in sorted(node_ids, key=state.missed_heartbeats.__contains__):
             key, other = state.accounts[node_id].identity.transport_key, state.accounts[node_id].profile.reachability
             if key != self._own_key and can_connect(reachability, other):
