@@ -3,6 +3,8 @@
 import argparse
 import functools
 import os
+import signal
+import threading
 import tomllib
 from collections.abc import Iterable
 from pathlib import Path
@@ -33,7 +35,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         )
     run.add_argument("--node-directory", type=Path, help="for node data (default: OUTPUT_DIRECTORY/nodes)")
     machines = run.add_argument_group("several machines", "Run the same command on each, with its own index.")
-    machines.add_argument("--hosts", default="", help=f"HOST[:PORT],... (default UDP port: {DEFAULT_TUNNEL_PORT})")
+    machines.add_argument(
+        "--hosts", default="", help=f"HOST[:PORT],... (default UDP and TCP port: {DEFAULT_TUNNEL_PORT})"
+    )
     machines.add_argument("--machine-index", type=int, default=0, help="this machine's index in --hosts")
     machines.add_argument("--resume", action="store_true", help="rejoin the run after this machine failed")
     report = subparsers.add_parser("report", help="merge the histories of several machines into report.json")
@@ -65,6 +69,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 
+    stop_request = threading.Event()
     options = LaunchOptions(
         output_directory=arguments.output_directory,
         node_directory=arguments.node_directory,
@@ -72,12 +77,16 @@ def run_command(arguments: argparse.Namespace) -> int:
         machine_index=arguments.machine_index,
         resume=arguments.resume,
         log=functools.partial(print, flush=True),
+        is_stop_requested=stop_request.is_set,
     )
-    run_machine(scenario, options)
-    if len(options.hosts) > 1:
-        print("Copy every machine's history-*.jsonl.gz into one directory and run `loom cluster report` on it.")
+    signal.signal(signal.SIGTERM, lambda *_: stop_request.set())  # `main` restores the previous handler.
+    report = run_machine(scenario, options)
+    if len(options.hosts) <= 1:
+        return write_report(list(arguments.output_directory.glob("history-0.jsonl*")), arguments.output_directory)
+    if report is None:
+        print("The first machine writes the report.")
         return 0
-    return write_report(list(arguments.output_directory.glob("history-0.jsonl*")), arguments.output_directory)
+    return _print_report(report, arguments.output_directory)
 
 
 def read_scenario(path: Path, assignments: Iterable[str] = ()) -> Scenario:
@@ -101,9 +110,14 @@ def _merge_tables(table: dict[str, Any], overrides: dict[str, Any]) -> None:
 def write_report(history_paths: list[Path], output_directory: Path) -> int:
     """Check the histories, write and summarize `report.json`, and return the exit status."""
     from loom_mesh.testbed.checker.history import read_history
-    from loom_mesh.testbed.checker.report import build_report, list_failures
+    from loom_mesh.testbed.checker.report import build_report
 
-    report = build_report(read_history(history_paths))
+    return _print_report(build_report(read_history(history_paths)), output_directory)
+
+
+def _print_report(report: dict[str, Any], output_directory: Path) -> int:
+    from loom_mesh.testbed.checker.report import list_failures
+
     write_json(output_directory / "report.json", report)
     print(_format_summary(report))
     for failure in (failures := list_failures(report)):

@@ -71,8 +71,8 @@ class CpuConfig(Table, frozen=True):
     task_seconds: PositiveFloat | None = None  # Fixes the task size. By default it follows the epoch and the speeds.
     slowdown_sigma: Sigma = 0.0  # Without `tokens_per_second`, a slowdown below 1 gives the machine's speed.
     max_slowdown: Annotated[float, Meta(ge=1, le=1000)] = 10.0
-    # The nodes of a machine compute each checkpoint, update and signature check once, saving 60% of CPU. It is
-    # off because the nodes are then less independent; turn it on when cores limit a large run. See journal/testbed.md.
+    # Nodes reuse each other's checkpoints, updates and signature checks, which saves most of their CPU time. It is off
+    # because they are then less independent; turn it on when cores limit a large run. See journal/testbed-at-scale.md.
     shares_results: bool = False
 
     def __post_init__(self) -> None:
@@ -169,6 +169,9 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
         joiner_count = sum(self.count_affected_nodes(fault) for fault in self.faults if fault.kind == "join")
         if self.node_count + joiner_count > MAX_NODE_COUNT:
             raise ValueError(f"node_count={self.node_count} and {joiner_count=} exceed {MAX_NODE_COUNT} together")
+
+    def is_validated(self, epoch: int) -> bool:
+        return (epoch - self.duration_epochs) % self.validation_interval_epochs == 0
 
     def count_affected_nodes(self, fault: Fault, candidate_count: int | None = None) -> int:
         candidate_count = self.node_count if candidate_count is None else candidate_count

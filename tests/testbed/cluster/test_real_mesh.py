@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import json
-import socket
 import subprocess
 import sys
 import time
@@ -20,6 +19,7 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
 from loom_mesh.learning.data.config import DataConfig
+from loom_mesh.network.udp import format_address
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.services import Services
 from loom_mesh.testbed.checker.history import (
@@ -38,14 +38,17 @@ from loom_mesh.testbed.checker.history import (
     NodeStopped,
     SignerProbed,
     TaskStarted,
+    WeightsEvaluated,
     WindowStarted,
     read_history,
 )
 from loom_mesh.testbed.checker.report import build_report, list_failures
 from loom_mesh.testbed.cluster import node_image
+from loom_mesh.testbed.cluster.itemizer import REMAINDER_LABEL
 from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 from loom_mesh.testbed.emulation.links import EncapsulatingSocket
 from loom_mesh.testbed.scenario import Fault
+from tests.testbed.cluster.addresses import find_free_addresses
 
 SCENARIO = """
 node_count = 4
@@ -153,7 +156,7 @@ def test_record_with_a_forged_certificate_breaks_p1(history):
         (HoldingsProbed, None, "P1"),
         (SignerProbed, {"is_served": False}, "P1"),
         (HashReported, {"epoch": 99}, "P1"),
-        (ChainEvaluated, {"weights_failure": "epoch 3 is missing"}, "P1"),
+        (WeightsEvaluated, {"failure": "epoch 3 is missing"}, "P1"),
         (Finalized, {"hash": "00" * 32}, "P2"),
         (HashReported, {"hash": "00" * 32}, "P2"),
         (ChainEvaluated, {"replay_failures": ("epoch 3: mismatch",)}, "P3"),
@@ -332,7 +335,12 @@ def test_nodes_that_bypass_their_meter_break_p5(scenario_path, tmp_path, monkeyp
             send_datagram(self, bytes(1400), ("10.0.1.1", 1))  # An unused host of the emulated network.
 
     monkeypatch.setattr(EncapsulatingSocket, "send_datagram", send_with_padding)
-    assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=2, faults=())) == ["P5"]
+    report = build_report(record_history(scenario_path, tmp_path, duration_epochs=2, faults=()))
+    assert list(report["violations"]) == ["P5"]
+    worst, itemized = report["worst_window"], report["itemized_windows"][0]
+    assert (itemized.node, itemized.epoch) == (worst.node, worst.epoch)
+    assert next(iter(itemized.sent_bytes)) == REMAINDER_LABEL and len(itemized.sent_bytes) > 1
+    assert sum(itemized.received_bytes.values()) >= worst.received_bytes and "public" in itemized.roles
 
 
 @contextlib.contextmanager
@@ -345,12 +353,8 @@ def start_launcher(scenario_path, output_directory, *arguments):
             process.kill()
 
 
-def find_free_addresses(count):
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
-        for probe in sockets:
-            probe.bind(("127.0.0.1", 0))
-        return [f"127.0.0.1:{probe.getsockname()[1]}" for probe in sockets]
+def find_free_hosts(count):
+    return ",".join(map(format_address, find_free_addresses(count)))
 
 
 def is_running(process):
@@ -364,7 +368,7 @@ def is_running(process):
 def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, tmp_path):
     arguments = [
         "--hosts",
-        ",".join(find_free_addresses(2)),
+        find_free_hosts(2),
         "--set",
         'network.mode="auto"',
         "--set",
@@ -383,6 +387,28 @@ def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, 
             assert (first.wait(300), second.wait(300)) == (0, 0)
     assert main(["cluster", "report", str(tmp_path), "--output-directory", str(tmp_path)]) == 0
     report = json.loads((tmp_path / "report.json").read_text())
+    assert json.loads((tmp_path / "first" / "report.json").read_text()) == report
     assert (report["machine_count"], report["unfinished_machines"]) == (2, [])
     assert report["finalized_epoch_count"] > 8
     assert len(read_history([tmp_path]).select_all(ChainEvaluated)) == 2
+
+
+@pytest.mark.slow
+def test_sigterm_at_one_of_four_sharing_machines_ends_the_run_with_a_checked_report(scenario_path, tmp_path):
+    settings = ["faults=[]", "node_count=8", "duration_epochs=1000", "cpu.shares_results=true", "mesh.group_count=2"]
+    settings += ["mesh.max_hostile_fraction=0", "validation_interval_epochs=2"]
+    arguments = ["--hosts", find_free_hosts(4), *(f"--set={item}" for item in settings)]
+    with contextlib.ExitStack() as stack:
+        launchers = [
+            stack.enter_context(start_launcher(scenario_path, tmp_path / index, *arguments, "--machine-index", index))
+            for index in "0123"
+        ]
+        assert any("  loss " in line for line in launchers[0].stdout)
+        assert any("epoch   6/" in line for line in launchers[2].stdout)
+        launchers[2].terminate()
+        assert [launcher.wait(300) for launcher in launchers] == [1, 0, 0, 0]
+    report = json.loads((tmp_path / "0" / "report.json").read_text())
+    epoch_count = report["finalized_epoch_count"]
+    assert report["violations"] == {"P6": [f"finalization stopped at epoch {epoch_count} of 1000"]}
+    assert report["replayed_update_count"] >= epoch_count >= 6 and report["validation_losses"][epoch_count - 1]
+    assert (report["unfinished_machines"], report["unexpected_exits"]) == ([], [])

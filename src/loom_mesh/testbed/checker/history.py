@@ -1,6 +1,8 @@
 """The record of a run: one JSON object per line, appended by a machine's launcher and by its node processes."""
 
+import collections
 import gzip
+import operator
 import os
 import shutil
 import time
@@ -19,7 +21,7 @@ TrafficSource: TypeAlias = Literal["kernel", "process"]
 StopReason: TypeAlias = Literal["killed", "left", "exited", "run_ended", "machine_failed"]
 
 
-class Observation(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
+class Observation(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     time: float  # Seconds since the start of the run. It does not depend on the machines' wall clocks.
 
 
@@ -32,7 +34,7 @@ class MachineStarted(Observation, frozen=True):
     run_id: str
     scenario: Scenario
     genesis: Genesis | None  # Only from machine 0.
-    version: Literal[2]
+    version: Literal[3]
 
 
 class MachineFinished(Observation, frozen=True):
@@ -40,7 +42,7 @@ class MachineFinished(Observation, frozen=True):
     router_lag_seconds: float
 
 
-class Counters(msgspec.Struct, frozen=True, array_like=True):
+class Counters(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """IP bytes on a node's link, counted outside the node."""
 
     sent_bytes: int
@@ -91,6 +93,17 @@ class WindowStarted(Observation, frozen=True):
     node: str
     epoch: int
     counters: Counters
+
+
+class WindowItemized(Observation, frozen=True):
+    """The node's own account of a window near the cap, in bytes by message class."""
+
+    node: str
+    epoch: int
+    cap_share: float  # Without the renewals of a pause.
+    roles: tuple[str, ...]
+    sent_bytes: dict[str, int]
+    received_bytes: dict[str, int]
 
 
 class TaskStarted(Observation, frozen=True):
@@ -153,11 +166,31 @@ class ResourcesSampled(Observation, frozen=True):
     descriptor_count: int
 
 
-class ChainEvaluated(Observation, frozen=True):
+class MachineSampled(Observation, frozen=True):
+    """The load since the previous sample."""
+
+    machine_index: int
+    epoch: int
+    busy_cores: dict[str, float]  # By kind of process.
+    cpu_wait_share: float
+    used_memory_bytes: int
+
+
+class LossMeasured(Observation, frozen=True):
+    """For the log of a running mesh."""
+
+    epoch: int
+    loss: float
+
+
+class WeightsEvaluated(Observation, frozen=True):
     validation_losses: dict[int, float]  # By epoch, as far as weights could be fetched.
+    failure: str | None
+
+
+class ChainEvaluated(Observation, frozen=True):
     bigram_loss: float
     task_seconds: float  # One task on an idle core.
-    weights_failure: str | None
     first_epoch: int
     last_replayed_epoch: int
     replayed_update_count: int
@@ -173,6 +206,7 @@ AnyObservation: TypeAlias = (
     | NodePaused
     | Finalized
     | WindowStarted
+    | WindowItemized
     | TaskStarted
     | TaskFinished
     | HashReported
@@ -181,6 +215,9 @@ AnyObservation: TypeAlias = (
     | HoldingsProbed
     | FaultChanged
     | ResourcesSampled
+    | MachineSampled
+    | LossMeasured
+    | WeightsEvaluated
     | ChainEvaluated
 )
 Selected = TypeVar("Selected", bound=Observation)
@@ -191,10 +228,9 @@ class History:
     """The observations of all machines, in order of time."""
 
     def __init__(self, observations: Iterable[Observation]) -> None:
-        self.observations = sorted(observations, key=lambda observation: observation.time)
-        self._by_type: dict[type, list[Observation]] = {}
-        for observation in self.observations:
-            self._by_type.setdefault(type(observation), []).append(observation)
+        self.observations: list[Observation] = []
+        self._by_type = collections.defaultdict[type, list[Observation]](list)
+        self.append_observations(observations)
         self.hostile_nodes = {start.node for start in self.select_all(NodeStarted) if start.is_hostile}
         machines = self.select_all(MachineStarted)
         if len(run_ids := {machine.run_id for machine in machines}) > 1:
@@ -210,6 +246,16 @@ class History:
         self.genesis, self.scenario = genesis, machines[0].scenario
         self.hosts = HostTable(self.scenario)
 
+    def append_observations(self, observations: Iterable[Observation]) -> None:
+        """They follow the earlier ones, whatever their times."""
+        self.observations += (appended := sorted(observations, key=operator.attrgetter("time")))
+        for observation in appended:
+            self._by_type[type(observation)].append(observation)
+
+    def select_types(self, *observation_types: type[Observation]) -> list[Observation]:
+        type_set = set(observation_types)
+        return [item for item in self.observations if type(item) in type_set]
+
     def select_all(self, observation_type: type[Selected]) -> list[Selected]:
         return cast(list[Selected], self._by_type.get(observation_type, []))
 
@@ -218,7 +264,8 @@ class History:
         return [item for item in selected if getattr(item, "node", None) not in self.hostile_nodes]
 
     def collect_losses(self) -> dict[int, float]:
-        return dict(sorted(pair for item in self.select_all(ChainEvaluated) for pair in item.validation_losses.items()))
+        evaluations = self.select_all(WeightsEvaluated)
+        return dict(sorted(pair for item in evaluations for pair in item.validation_losses.items()))
 
     def find_nodes(self, slots: Iterable[int]) -> set[str]:
         """Return every identity that ran on one of `slots`."""
@@ -269,19 +316,31 @@ def _decode_lines(lines: Iterable[bytes], path: Path) -> list[AnyObservation]:
     return observations
 
 
+def decode_compressed_lines(content: bytes, path: Path) -> list[AnyObservation]:
+    return _decode_lines(_decompress_content(content, path).splitlines(), path)
+
+
+def _decompress_content(content: bytes, path: Path) -> bytes:
+    try:
+        return gzip.decompress(content)
+    except (EOFError, gzip.BadGzipFile) as error:
+        raise ValueError(f"{path} is damaged: {error}") from None
+
+
 def read_history(paths: Iterable[Path]) -> History:
-    """Merge history files, and those anywhere below directories. A line that is in several files counts once."""
-    seen_lines: set[bytes] = set()
-    observations: list[Observation] = []
+    """Merge history files, and those anywhere below directories. A line that is in several copies counts once."""
+    copies = collections.defaultdict[str, list[Path]](list)  # By the machine's file name.
     for path in paths:
-        files = sorted(path.rglob("history-*.jsonl*")) if path.is_dir() else [path]
-        if not files:
+        if not (files := sorted(path.rglob("history-*.jsonl*")) if path.is_dir() else [path]):
             raise FileNotFoundError(f"{path} holds no history-*.jsonl or history-*.jsonl.gz file")
         for file in files:
-            try:
-                lines = (gzip.decompress(file.read_bytes()) if file.suffix == ".gz" else file.read_bytes()).splitlines()
-            except (EOFError, gzip.BadGzipFile) as error:
-                raise ValueError(f"{file} is damaged: {error}") from None
+            copies[file.name.removesuffix(".gz")].append(file)
+    observations: list[Observation] = []
+    for files in copies.values():
+        seen_lines: set[bytes] = set()
+        for file in files:
+            content = file.read_bytes()
+            lines = (_decompress_content(content, file) if file.suffix == ".gz" else content).splitlines()
             observations += _decode_lines((line for line in lines if line not in seen_lines), file)
-            seen_lines.update(lines)
+            seen_lines.update(lines if len(files) > 1 else ())
     return History(observations)

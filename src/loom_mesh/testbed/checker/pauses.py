@@ -5,8 +5,7 @@ after the final epoch. Slow links, slow processors and delayed datagrams never m
 """
 
 import bisect
-from collections import Counter
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Set
 from typing import NamedTuple
 
 from loom_mesh.chain.genesis import Genesis
@@ -38,6 +37,14 @@ class EpochConditions(NamedTuple):
     stopped_nodes: frozenset[str]  # Those that never ran.
 
 
+def _split_nodes(nodes: Set[str], sides: Iterable[set[str]]) -> list[Set[str]]:
+    """Return the sets of `nodes` that no partition separates."""
+    components = [nodes]
+    for side in sides:
+        components = [part for component in components for part in (component & side, component - side) if part]
+    return components
+
+
 class PauseTimeline:
     def __init__(self, genesis: Genesis) -> None:
         self.mesh_epoch = 0
@@ -45,8 +52,10 @@ class PauseTimeline:
         self._genesis = genesis
         self._is_finished = False
         self._registry = [member.identity.name for member in genesis.members]
+        self._registry_set = frozenset(self._registry)
         self._node_epochs: dict[str, int] = {}  # Of the running nodes.
         self._abstentions: dict[str, Callable[[int], bool]] = {}
+        self._abstaining_nodes: set[str] = set()  # In the epoch in progress.
         self._resync_targets: dict[str, int] = {}  # Such a node votes once it has this epoch and `mesh_epoch`.
         self._outages: dict[Hashable, _Outage] = {}
         self._intervals: list[_Interval] = []
@@ -58,6 +67,7 @@ class PauseTimeline:
         """`epoch` is the one on the node's disk. `is_abstaining` tells whether it withholds its votes in an epoch."""
         self._begin_change(time)
         self._node_epochs[node], self._abstentions[node] = epoch, is_abstaining
+        (self._abstaining_nodes.add if is_abstaining(self.mesh_epoch + 1) else self._abstaining_nodes.discard)(node)
         if has_lost_disk and self.mesh_epoch:  # Without its vote log, it must not sign the epoch in progress.
             self._resync_targets[node] = self.mesh_epoch + 1
         self._require_resync([node])
@@ -76,6 +86,8 @@ class PauseTimeline:
             self.mesh_epoch = state.epoch
             self._is_finished = state.is_finished
             self._registry = [state.accounts[node_id].identity.name for node_id in state.registry]
+            self._registry_set = frozenset(self._registry)
+            self._abstaining_nodes = {node for node, test in self._abstentions.items() if test(state.epoch + 1)}
 
     def record_finalization(self, time: float, node: str, epoch: int) -> None:
         if node in self._node_epochs:
@@ -102,6 +114,8 @@ class PauseTimeline:
     def count_renewals(self, node: str, start_time: float, end_time: float) -> int:
         """Count the whole nominal epoch durations that `node` spent in a pause within each epoch of the mesh."""
         self._apply_changes(end_time)
+        if end_time - start_time < self._genesis.plan.nominal_epoch_seconds:
+            return 0
         paused_seconds: dict[int, float] = {}
         first_index = max(0, bisect.bisect_right(self._intervals, start_time, key=lambda item: item.start_time) - 1)
         for interval in reversed(self._intervals[first_index:]):
@@ -128,10 +142,10 @@ class PauseTimeline:
             self._update_conditions()
 
     def _update_conditions(self) -> None:
-        stopped, sides = frozenset(self._registry).difference(self._node_epochs), self._list_node_sets("partition")
+        stopped, sides = self._registry_set.difference(self._node_epochs), self._list_node_sets("partition")
         down = stopped.union(*(outage.nodes for outage in self._outages.values() if outage.kind != "partition"))
-        sizes = Counter(tuple(node in side for side in sides) for node in self._registry if node not in down)
-        unavailable_count = len(self._registry) - max(sizes.values(), default=0)
+        sizes = map(len, _split_nodes(self._registry_set - down, sides))
+        unavailable_count = len(self._registry) - max(sizes, default=0)
         if known := self.conditions.get(self.mesh_epoch + 1):
             unavailable_count, stopped = max(unavailable_count, known.unavailable_count), stopped & known.stopped_nodes
         self.conditions[self.mesh_epoch + 1] = EpochConditions(self._registry, unavailable_count, stopped)
@@ -143,14 +157,9 @@ class PauseTimeline:
         if self._is_finished:
             return None
         sides, suspended = self._list_node_sets("partition"), frozenset().union(*self._list_node_sets("suspension"))
-        components = {node: tuple(node in side for side in sides) for node in self._node_epochs}
-        non_voters = suspended.union(self._resync_targets, *self._list_node_sets("full_disk"))
-        voter_counts = Counter(
-            components[node]
-            for node in self._registry
-            if node in components and node not in non_voters and not self._abstentions[node](self.mesh_epoch + 1)
-        )
-        for quorum_component, voter_count in voter_counts.items():
-            if is_quorum(voter_count, len(self._registry)):
-                return suspended.union(node for node in components if components[node] != quorum_component)
+        running = set(self._node_epochs)
+        non_voters = suspended.union(self._resync_targets, self._abstaining_nodes, *self._list_node_sets("full_disk"))
+        for component in _split_nodes(running, sides):
+            if is_quorum(len((self._registry_set & component) - non_voters), len(self._registry)):
+                return suspended.union(running - component)
         return None

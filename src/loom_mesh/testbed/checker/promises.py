@@ -3,7 +3,7 @@
 import bisect
 import collections
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.testbed.checker.history import (
@@ -18,11 +18,11 @@ from loom_mesh.testbed.checker.history import (
     NodeStopped,
     SignerProbed,
     TaskStarted,
+    WeightsEvaluated,
 )
 from loom_mesh.testbed.checker.pauses import is_quorum
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain
-from loom_mesh.testbed.checker.traffic import list_traffic_windows
-from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS
+from loom_mesh.testbed.checker.windows import MAX_BASE_LAG_EPOCHS, TrafficWindow
 
 
 def _list_reports(history: History) -> list[Finalized | HashReported]:
@@ -65,9 +65,9 @@ def check_durability(history: History, chain: RecordedChain) -> Iterator[str]:
             yield f"epoch {epoch} is served by {server_counts[epoch]} honest nodes, expected at least {fault_bound + 1}"
         if not copy_counts[epoch]:
             yield f"no registered honest node stores the delta of epoch {epoch}"
-    for evaluation in history.select_all(ChainEvaluated):
-        if evaluation.weights_failure:
-            yield evaluation.weights_failure
+    for evaluation in history.select_all(WeightsEvaluated):
+        if evaluation.failure:
+            yield evaluation.failure
 
 
 def check_single_chain(history: History, chain: RecordedChain) -> Iterator[str]:
@@ -100,9 +100,9 @@ def check_base_freshness(history: History, chain: RecordedChain) -> Iterator[str
             yield f"{task.node} trained on base_epoch={task.base_epoch} at {task.time} s, with {latest_epoch=}"
 
 
-def check_traffic(history: History, chain: RecordedChain) -> Iterator[str]:
+def check_traffic(history: History, windows: Iterable[TrafficWindow]) -> Iterator[str]:
     """P5: each honest node's bytes in each epoch stay under the cap."""
-    for window in list_traffic_windows(history, chain):
+    for window in windows:
         if violation := window.describe_violation(history.genesis.plan.traffic_cap_bytes):
             yield violation
 
@@ -110,7 +110,7 @@ def check_traffic(history: History, chain: RecordedChain) -> Iterator[str]:
 def _list_uptimes(history: History) -> dict[str, list[list[float]]]:
     """Return, by node, the start and end times of the intervals in which its process ran."""
     uptimes: dict[str, list[list[float]]] = {}
-    for event in history.observations:
+    for event in history.select_types(NodeStarted, NodePaused, NodeStopped):
         match event:
             case NodeStarted() | NodePaused(is_paused=False):
                 uptimes.setdefault(event.node, []).append([event.time, math.inf])
@@ -149,17 +149,3 @@ def check_pause_and_resumption(history: History, chain: RecordedChain) -> Iterat
             yield f"epoch {epoch} was finalized while {connected_count} of {len(state.registry)} nodes were connected"
     if chain.last_epoch < history.scenario.duration_epochs:
         yield f"finalization stopped at epoch {chain.last_epoch} of {history.scenario.duration_epochs}"
-
-
-PROMISE_CHECKS = {
-    "P1": check_durability,
-    "P2": check_single_chain,
-    "P3": check_replay,
-    "P4": check_base_freshness,
-    "P5": check_traffic,
-    "P6": check_pause_and_resumption,
-}
-
-
-def find_violations(history: History, chain: RecordedChain) -> dict[str, list[str]]:
-    return {promise: list(check(history, chain)) for promise, check in PROMISE_CHECKS.items()}

@@ -1,15 +1,17 @@
 """Computes `report.json`. docs/testbed.md describes each field."""
 
 import collections
+import heapq
 import itertools
 import statistics
-from collections.abc import Sequence
-from typing import Any, TypeAlias
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeAlias, cast
 
 from loom_mesh.chain.credit import count_credit_delay_epochs
 from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
 from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.testbed.checker import promises
 from loom_mesh.testbed.checker.credit import compute_credit_rates
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
@@ -17,15 +19,17 @@ from loom_mesh.testbed.checker.history import (
     Finalized,
     History,
     MachineFinished,
+    MachineSampled,
     MachineStarted,
     NodeLoaded,
     NodeStarted,
     NodeStopped,
+    Observation,
     ResourcesSampled,
     TaskFinished,
+    WindowItemized,
 )
 from loom_mesh.testbed.checker.progress import judge_progress
-from loom_mesh.testbed.checker.promises import count_servers, find_violations
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
 from loom_mesh.testbed.checker.roofline import (
     SNAPSHOT_BYTES_PER_PARAMETER,
@@ -41,17 +45,29 @@ Report: TypeAlias = dict[str, Any]
 
 REPORT_VERSION = 1
 MAX_LISTED_COUNT = 20
+MAX_ITEMIZED_COUNT = 1000
 MAX_CPU_WAIT_SHARE = 0.05  # Above this, the machines distort the times of a run.
 RESOURCE_NAMES = ("private_bytes", "python_block_count", "task_count", "thread_count", "descriptor_count")
 
 
-def build_report(history: History) -> Report:
+def build_report(history: History, wait_for_replays: Callable[[], Iterable[Observation]] = tuple) -> Report:
+    """`wait_for_replays` returns the last observations of machines that are still replaying. It is called late."""
     chain = build_chain(history)
-    violations = find_violations(history, chain)
     pauses, windows = replay_history(history, chain)
+    violations = {
+        "P1": list(promises.check_durability(history, chain)),
+        "P2": list(promises.check_single_chain(history, chain)),
+        "P3": [],
+        "P4": list(promises.check_base_freshness(history, chain)),
+        "P5": list(promises.check_traffic(history, windows)),
+        "P6": list(promises.check_pause_and_resumption(history, chain)),
+    }
     entries = list(zip(chain.entries, chain.states[1:], strict=True))
     progress = judge_progress(history.genesis, entries, pauses.conditions, history.hostile_nodes)
-    learning, traffic = _summarize_learning(history, chain), _summarize_traffic(history, chain, windows)
+    traffic, rejoins = _summarize_traffic(history, chain, windows), _summarize_rejoins(history)
+    membership, credit = _summarize_membership(history, chain), _summarize_credit(history, chain)
+    history.append_observations(wait_for_replays())
+    violations["P3"], learning = list(promises.check_replay(history, chain)), _summarize_learning(history, chain)
     durations = [round(end - start, 3) for start, end in itertools.pairwise(chain.finalization_times.values())]
     return {
         "version": REPORT_VERSION,
@@ -70,12 +86,15 @@ def build_report(history: History) -> Report:
         "roofline_epoch_seconds": max(traffic["link_roofline_seconds"], learning["compute_roofline_seconds"]),
         "view_change_count": sum(entry.certificate.topic.index for entry in chain.entries),
         **traffic,
-        **_summarize_membership(history, chain),
-        **_summarize_credit(history, chain),
+        **membership,
+        **credit,
         **_summarize_processes(history, chain),
-        **_summarize_rejoins(history),
+        **rejoins,
         "faults": _summarize_faults(history, chain),
         **learning,
+        "itemized_windows": heapq.nlargest(
+            MAX_ITEMIZED_COUNT, history.select_honest(WindowItemized), key=lambda window: window.cap_share
+        ),
         "epoch_durations_seconds": durations,
         "checkpoint_hashes": [state.block_hash.hex() for state in chain.states[1:]],
         "run_id": history.genesis.run_id.hex(),
@@ -153,6 +172,8 @@ def _summarize_traffic(history: History, chain: RecordedChain, windows: list[Tra
         "max_traffic_fraction": worst.charged_bytes / model_bytes if worst else 0.0,
         "max_literal_traffic_fraction": worst_literal.total_bytes / model_bytes if worst_literal else 0.0,
         "renewed_epoch_count": len({window.epoch for window in above_cap if window.renewal_count}),
+        "window_count": len(windows),
+        "itemized_window_count": len(history.select_honest(WindowItemized)),
         "worst_window": worst,
         "worst_literal_window": worst_literal,
         "largest_resync_window": max(resyncs, key=lambda window: window.total_bytes, default=None),
@@ -170,7 +191,7 @@ def _summarize_traffic(history: History, chain: RecordedChain, windows: list[Tra
 def _summarize_membership(history: History, chain: RecordedChain) -> Report:
     state, starts = chain.states[-1], history.select_all(NodeStarted)
     banned = {state.accounts[node_id].identity.name for node_id in state.banned}
-    _, delta_counts = count_servers(history, chain)
+    _, delta_counts = promises.count_servers(history, chain)
     first_starts = {start.slot: start for start in reversed(starts)}
     return {
         "final_registry_size": len(state.registry),
@@ -215,7 +236,8 @@ def _summarize_credit(history: History, chain: RecordedChain) -> Report:
 def _summarize_processes(history: History, chain: RecordedChain) -> Report:
     machines = {machine.machine_index: machine for machine in history.select_all(MachineStarted)}
     finished, stops = history.select_all(MachineFinished), history.select_honest(NodeStopped)
-    last_epochs = {item.node: item.epoch for item in history.observations if isinstance(item, Finalized | NodeLoaded)}
+    events = cast(list[Finalized | NodeLoaded], history.select_types(Finalized, NodeLoaded))
+    last_epochs = {item.node: item.epoch for item in events}
     survivors = [stop.node for stop in stops if stop.reason == "run_ended"]
     lagging = [name for name in survivors if last_epochs.get(name, 0) < chain.last_epoch]
     exits = [f"{stop.node}: {stop.log_tail}" for stop in history.select_all(NodeStopped) if stop.reason == "exited"]
@@ -233,6 +255,7 @@ def _summarize_processes(history: History, chain: RecordedChain) -> Report:
         ),
         "cpu_wait_share": cpu_wait_share,
         "is_short_of_cpu": (cpu_wait_share or 0) > MAX_CPU_WAIT_SHARE,
+        "machine_load": _summarize_load(history.select_all(MachineSampled)),
         "max_router_lag_seconds": max((end.router_lag_seconds for end in finished), default=None),
         "lagging_node_count": len(lagging),
         "lagging_nodes": lagging[:MAX_LISTED_COUNT],
@@ -240,6 +263,16 @@ def _summarize_processes(history: History, chain: RecordedChain) -> Report:
         "unexpected_exits": exits[:MAX_LISTED_COUNT],
         "resource_samples": _summarize_resources(history),
     }
+
+
+def _summarize_load(samples: list[MachineSampled]) -> Report:
+    values = collections.defaultdict(list)
+    for sample in samples:
+        for name, core_count in sample.busy_cores.items():
+            values[f"{name}_cores"].append(core_count)
+        values["cpu_wait_share"].append(sample.cpu_wait_share)
+        values["used_memory_bytes"].append(sample.used_memory_bytes)
+    return {name: {"median": _compute_median(column), "max": max(column)} for name, column in values.items()}
 
 
 def _summarize_resources(history: History) -> Report:
@@ -258,7 +291,7 @@ def _summarize_rejoins(history: History) -> Report:
     restarts: dict[str, NodeStarted] = {}
     used_slots: set[int] = set()
     durations, unfinished_durations = collections.defaultdict(list), collections.defaultdict(list)
-    for event in history.observations:
+    for event in history.select_types(NodeStarted, Finalized, NodeStopped):
         match event:
             case NodeStarted(is_hostile=False):
                 if event.slot in used_slots or event.generation:

@@ -23,27 +23,16 @@ def _create_abstention_test(history: History, start: NodeStarted) -> Callable[[i
     return lambda epoch: adversary is not None and is_abstaining(adversary, has_twin, epoch)
 
 
-def list_traffic_windows(history: History, chain: RecordedChain) -> list[TrafficWindow]:
-    return replay_history(history, chain)[1]
-
-
 def replay_history(history: History, chain: RecordedChain) -> tuple[PauseTimeline, list[TrafficWindow]]:
     windows: list[TrafficWindow | None] = []
     pauses = PauseTimeline(history.genesis)
     tracker = WindowTracker(pauses)
     starts: dict[str, NodeStarted] = {}
     epochs: dict[str, int] = {}
-    for event in history.observations:
+    event_types = Finalized, WindowStarted, NodeStarted, NodeLoaded, NodeStopped, NodePaused, FaultChanged
+    for event in history.select_types(*event_types):
         time = event.time
         match event:
-            case NodeStarted(node=node):
-                starts[node] = event
-            case NodeLoaded(node=node):
-                start, epochs[node] = starts[node], event.epoch
-                abstention_test = _create_abstention_test(history, start)
-                pauses.record_start(time, node, event.epoch, start.disk != "intact", abstention_test)
-                if not start.is_hostile:
-                    tracker.record_start(time, node, event.epoch, start.counters)
             case Finalized(node=node, epoch=epoch):
                 epochs[node] = epoch
                 if node in tracker:
@@ -57,6 +46,14 @@ def replay_history(history: History, chain: RecordedChain) -> tuple[PauseTimelin
                     )
             case WindowStarted(node=node) if node in tracker:
                 windows.append(tracker.record_early_start(time, node, event.epoch, event.counters))
+            case NodeStarted(node=node):
+                starts[node] = event
+            case NodeLoaded(node=node):
+                start, epochs[node] = starts[node], event.epoch
+                abstention_test = _create_abstention_test(history, start)
+                pauses.record_start(time, node, event.epoch, start.disk != "intact", abstention_test)
+                if not start.is_hostile:
+                    tracker.record_start(time, node, event.epoch, start.counters)
             case NodeStopped(node=node):
                 pauses.record_stop(time, node)
                 pauses.remove_outage(time, node)

@@ -53,8 +53,8 @@ class DemoProgress:
             )
             loss = learner.compute_validation_loss(learner.get_weights(learner.deserialize_checkpoint(chunks)))
             suffix = f"  loss {loss:.3f}"
-        launcher.log_epoch(suffix)
+        launcher.log.log_epoch(suffix)
         for line in lines:
             if line not in self._logged_lines:
                 self._logged_lines.add(line)
-                launcher.log_event(line)
+                launcher.log.log_event(line)

@@ -3,12 +3,12 @@
 import contextlib
 import gc
 import math
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.exact.machine_limits import count_usable_cores
 from loom_mesh.network.interface import Address
 from loom_mesh.testbed.checker.history import (
@@ -17,27 +17,26 @@ from loom_mesh.testbed.checker.history import (
     FaultChanged,
     Finalized,
     HistoryFile,
-    MachineFinished,
     MachineStarted,
     NodeLoaded,
     NodeStarted,
     NodeStopped,
 )
-from loom_mesh.testbed.cluster.evaluation import divide_eras, evaluate_chain
+from loom_mesh.testbed.checker.report import Report
 from loom_mesh.testbed.cluster.faults import FaultInjector
+from loom_mesh.testbed.cluster.final_checks.inspection import Inspection
+from loom_mesh.testbed.cluster.live_log import LiveLog
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.observer import Observer
 from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
-from loom_mesh.testbed.emulation.router import PROGRESS_INTERVAL_SECONDS
 from loom_mesh.testbed.emulation.tunnel import Phase
 from loom_mesh.testbed.scenario import Scenario
 
 POLL_INTERVAL_SECONDS = 0.05
 LOGGED_STATUS_COUNT = 4
-PROBE_REDUNDANCY = 1.2  # All machines but one ask this many times the f + 1 nodes that P1 requires.
-PROBE_TIMEOUT_SECONDS_PER_EPOCH = 0.25
+RESULT_DIRECTORY_NAME = "shared-results"
 
 
 @dataclass(frozen=True)
@@ -50,29 +49,36 @@ class LaunchOptions:
     resume: bool = False  # Continue after this machine failed.
     core_count: int | None = None  # For the report and the final replay. By default all usable cores.
     log: Callable[[str], object] = lambda text: None
-    on_epoch: Callable[["Launcher"], object] = lambda launcher: launcher.log_epoch()
+    on_epoch: Callable[["Launcher"], object] = lambda launcher: launcher.log.log_epoch()
+    is_stop_requested: Callable[[], bool] = lambda: False  # Ends the run early on all machines, and checks it.
 
 
-def run_machine(scenario: Scenario, options: LaunchOptions) -> None:
-    """Run this machine's nodes to the end of the scenario, and leave their history in `output_directory`."""
+def run_machine(scenario: Scenario, options: LaunchOptions) -> Report | None:
+    """Run this machine's nodes to the end of the scenario, and leave their history in `output_directory`.
+
+    The first of several machines also collects the other histories, and returns the report.
+    """
     node_directory = options.node_directory or options.output_directory / "nodes"
     _validate_options(scenario, options, node_directory)
     population = Population(scenario)
     run_id, hosts, index = population.genesis.run_id, options.hosts, options.machine_index
+    core_count = options.core_count or count_usable_cores()
     with contextlib.ExitStack() as stack:
         links = [profile.link for profile in population.profiles]
         network = EmulatedNetwork(scenario.network, links, run_id, hosts, index)
         stack.callback(network.close)
         options.output_directory.mkdir(parents=True, exist_ok=True)
         history = stack.enter_context(contextlib.closing(HistoryFile(options.output_directory, index)))
-        options.log("Loading the model and compiling its kernels")
+        options.log(f"Loading the model and compiling its kernels. `kill {os.getpid()}` ends the run with a report")
         image = stack.enter_context(contextlib.closing(NodeImage(population, network, history)))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(image, node_directory, options.resume)))
         gc.collect()
         gc.freeze()  # A collection in a child would otherwise write to, and so copy, every shared page.
         stack.callback(gc.unfreeze)
-        Launcher(image, supervisor, options).run_scenario()
+        image.start_result_service(node_directory / f"{RESULT_DIRECTORY_NAME}-{index}", core_count)
+        report = Launcher(image, supervisor, options, core_count).run_scenario()
     history.compress_file()
+    return report
 
 
 def _validate_options(scenario: Scenario, options: LaunchOptions, node_directory: Path) -> None:
@@ -90,53 +96,46 @@ def _validate_options(scenario: Scenario, options: LaunchOptions, node_directory
 
 
 class Launcher:
-    def __init__(self, image: NodeImage, supervisor: Supervisor, options: LaunchOptions) -> None:
+    def __init__(self, image: NodeImage, supervisor: Supervisor, options: LaunchOptions, core_count: int) -> None:
         self.image, self.supervisor, self.observer = image, supervisor, Observer(image, supervisor)
         self._options, self._history, self._progress = options, image.history, image.network.progress
         self._scenario, self._index = image.population.scenario, options.machine_index
         self._stall_timeout_seconds = image.population.stall_timeout_seconds
-        self._core_count = options.core_count or count_usable_cores()
+        self._core_count = core_count
+        self.log: LiveLog = LiveLog(image, supervisor, self.observer, options.log)
 
-    def run_scenario(self) -> None:
+    def run_scenario(self) -> Report | None:
         earlier_observations = self._history.read_new_observations()
         self._wait_for_start(earlier_observations)
         faults = FaultInjector(self.image, self.supervisor, self.observer)
         self._restore_state(earlier_observations, faults)
         faults.apply_conditions()
         self._run_mesh(faults)
+        if self._options.is_stop_requested() or any(machine.is_stopped for machine in self._progress.machines):
+            self._stop_early()
         faults.end_faults(math.inf)
-        self._inspect_mesh()
-
-    def log_event(self, text: str) -> None:
-        self._options.log(f"{self._history.get_time():7.1f} s  {text}")
-
-    def log_epoch(self, suffix: str = "") -> None:
-        state, entry = self.observer.state, self.observer.read_entry(self.observer.state.epoch)
-        assignment, final_epoch = state.recent[-1].assignment, self._scenario.duration_epochs
-        if assignment.has_task:
-            position = f"epoch {assignment.training_epoch:3}/{final_epoch}"
-            content = f"updates {len(list_merged_groups(entry.manifest))}/{assignment.era.group_count}"
-        else:
-            position = f"block {state.epoch:3}"
-            content = "settles credit and audits" if assignment.training_epoch > final_epoch else "has no tasks"
-        self.log_event(
-            f"{position}  {state.block_hash.hex()[:12]}  {content}  view {entry.certificate.topic.index}  "
-            f"registered {len(state.registry)}  banned {len(state.banned)}{suffix}"
-        )
+        self._settle_mesh()
+        directory, core_count = self._options.output_directory, self._core_count
+        inspection = Inspection(self.image, self.supervisor, self.observer, self.log, self._wait_until, core_count)
+        return inspection.check_run(directory)
 
     def _wait_for_start(self, earlier_observations: list[AnyObservation]) -> None:
         """Start when all machines are ready, or join a run in progress and adopt its clock."""
         progress, network, genesis = self._progress, self.image.network, self.image.population.genesis
-        progress.phases[self._index] = Phase.READY
+        progress.local.phase = Phase.READY
         starts = [item for item in earlier_observations if isinstance(item, MachineStarted)]
         if starts and starts[0].run_id != genesis.run_id.hex():
             raise ValueError(f"{self._history.path} has run_id={starts[0].run_id}, expected {genesis.run_id.hex()}")
         deadline = time.monotonic() + self._options.start_timeout_seconds
-        while not starts and min(progress.phases) < Phase.READY and max(progress.phases) < Phase.RUNNING:
+        while not starts and progress.phase < Phase.RUNNING:
+            missing = [index for index, machine in enumerate(progress.machines) if machine.phase < Phase.READY]
+            if not (missing or self._index):  # The others adopt the first machine's clock.
+                break
             if others := [index for index, differs in enumerate(progress.has_other_run) if differs]:
                 raise ValueError(f"machines {others} run another scenario, data set or release than this machine")
+            if self._options.is_stop_requested():
+                raise InterruptedError("the run was stopped before its start")
             if time.monotonic() > deadline:
-                missing = [index for index, phase in enumerate(progress.phases) if phase < Phase.READY]
                 raise TimeoutError(f"machines {missing} were not ready after {self._options.start_timeout_seconds} s")
             time.sleep(POLL_INTERVAL_SECONDS)
         # Wall clocks may be skewed. If a reboot has reset the monotonic clock, the outage itself is not counted.
@@ -144,7 +143,7 @@ class Launcher:
         run_seconds = max([run_seconds, *(item.time for item in earlier_observations)])
         origins = [origin for origin in progress.origins if not math.isnan(origin)]
         progress.origins[self._index] = self._history.origin = min(origins, default=time.monotonic() - run_seconds)
-        progress.phases[self._index] = Phase.RUNNING
+        progress.local.phase = Phase.RUNNING
         started = MachineStarted(
             time=self._history.get_time(),
             monotonic_time=time.monotonic(),
@@ -155,10 +154,10 @@ class Launcher:
             run_id=genesis.run_id.hex(),
             scenario=self._scenario,
             genesis=None if self._index else genesis,
-            version=2,
+            version=3,
         )
         self._history.append_observation(started)
-        self.log_event(
+        self.log.log_event(
             f"starting {len(network.links)} nodes: {genesis.config.model.parameter_count:,} parameters, "
             f"{genesis.plan.group_count} group{'s' * (genesis.plan.group_count > 1)}, "
             f"{genesis.plan.uplink_bytes_per_second / 125:.1f} kbit/s uplinks, {network.traffic_source} counters"
@@ -184,20 +183,33 @@ class Launcher:
 
     def _run_mesh(self, faults: FaultInjector) -> None:
         epoch, progress_time = 0, time.monotonic()
-        while not self.observer.state.is_finished and max(self._progress.phases) == Phase.RUNNING:
+        while self._progress.phase == Phase.RUNNING and not self._options.is_stop_requested():
+            if self.observer.state.is_finished:
+                return
             faults.inject_faults(self._history.get_time(), epoch)
             self._follow_chain()
             self._wait_for_events()
-            if max(self._progress.epochs) > epoch or faults.has_timed_fault:
-                epoch, progress_time = max(epoch, *self._progress.epochs), time.monotonic()
+            if self._progress.epoch > epoch or faults.has_timed_fault:
+                epoch, progress_time = max(epoch, self._progress.epoch), time.monotonic()
             is_dead = self.image.network.machine_count == 1 and faults.has_lost_all_nodes
             if is_dead or time.monotonic() - progress_time > self._stall_timeout_seconds:
                 self._log_statuses("finalization has stalled", self.supervisor.list_honest_nodes())
                 return
 
+    def _stop_early(self) -> None:
+        """The run ends with the latest epoch that a node of any machine has reported until now."""
+        progress = self._progress
+        self.supervisor.end_recording()
+        self._wait_for_events()
+        progress.local.is_stopped, progress.local.phase = True, Phase.SETTLING
+        self._wait_until(lambda: progress.has_all_reached(Phase.SETTLING), self._stall_timeout_seconds / 4)
+        for node in self.supervisor.nodes.values():
+            node.finalized_epoch = progress.epoch  # The observer then asks them for the remaining entries.
+        self.log.log_event(f"stopping on request after block {progress.epoch}")
+
     def _log_statuses(self, heading: str, nodes: list[Node]) -> None:
         for status in filter(None, map(self.observer.fetch_status, nodes[:LOGGED_STATUS_COUNT])):
-            self.log_event(
+            self.log.log_event(
                 f"{heading}: {status.name} is {status.phase} at epoch {status.finalized_epoch} "
                 f"of {status.sync_target_epoch} ({status.stall_reason})"
             )
@@ -206,26 +218,28 @@ class Launcher:
         time.sleep(POLL_INTERVAL_SECONDS)
         if (exit_code := self.image.network.router_process.exitcode) is not None:
             raise OSError(f"the router process ended with {exit_code=}")
-        nodes = {node.name: node for node in self.supervisor.nodes.values()}
+        if self.image.results and (exit_code := self.image.results.process.exitcode) is not None:
+            raise OSError(f"the process that shares results ended with {exit_code=}")
         for observation in self._history.read_new_observations():
             match observation:
-                case Finalized() | NodeLoaded() if observation.node in nodes:
-                    nodes[observation.node].finalized_epoch = observation.epoch
-                    if not nodes[observation.node].is_hostile:
-                        self._progress.epochs[self._index] = max(self._progress.epochs[self._index], observation.epoch)
-                case NodeStarted() if observation.node in nodes:
-                    nodes[observation.node].finalized_epoch = -1
-                case NodeStopped(reason="exited"):
-                    self.log_event(f"{observation.node} exited: {observation.log_tail.strip().splitlines()[-1]}")
-                case FaultChanged():
-                    kind, slots = self._scenario.faults[observation.fault_index].kind, observation.slots
-                    subject = f"node{slots[0]}" if len(slots) == 1 else f"{len(slots)} nodes"
-                    self.log_event(f"fault: {kind} ({subject})" if observation.is_active else f"fault ends: {kind}")
+                case Finalized() | NodeLoaded() if node := self._find_node(observation.node):
+                    node.finalized_epoch = observation.epoch
+                    if not node.is_hostile:
+                        self._progress.local.epoch = max(self._progress.local.epoch, observation.epoch)
+                case NodeStarted() if node := self._find_node(observation.node):
+                    node.finalized_epoch = -1
+                case _:
+                    self.log.log_observation(observation)
+
+    def _find_node(self, name: str) -> Node | None:
+        node = self.supervisor.nodes[self.image.population.parse_slot(name)]
+        return node if node.name == name else None
 
     def _follow_chain(self) -> None:
         previous_epoch = self.observer.state.epoch
         self.observer.follow_chain()
         if self.observer.state.epoch > previous_epoch:
+            self.log.take_measurements()
             self._options.on_epoch(self)
 
     def _wait_until(self, is_done: Callable[[], bool], timeout_seconds: float) -> None:
@@ -237,37 +251,13 @@ class Launcher:
 
     def _has_settled(self) -> bool:
         epochs = [node.finalized_epoch for node in self.supervisor.list_honest_nodes()]
-        return not epochs or min(self.observer.state.epoch, *epochs) >= max(self._progress.epochs)
+        return not epochs or min(self.observer.state.epoch, *epochs) >= self._progress.epoch
 
-    def _inspect_mesh(self) -> None:
-        """Let the nodes reach the last epoch, ask what they serve, and replay this machine's share of the eras."""
-        progress, observer = self._progress, self.observer
-        progress.phases[self._index] = Phase.SETTLING
+    def _settle_mesh(self) -> None:
+        """Let the nodes reach the last epoch."""
+        self._progress.local.phase = Phase.SETTLING
         for node in self.supervisor.nodes.values():
             self.supervisor.set_paused(node, False)
         self._wait_until(self._has_settled, self._stall_timeout_seconds / 4)
-        lagging = [node for node in self.supervisor.list_honest_nodes() if node.finalized_epoch < observer.state.epoch]
-        self._log_statuses("behind at the end", lagging)
-        server_share = min(1, PROBE_REDUNDANCY / max(1, self.image.network.machine_count - 1))
-        server_count = math.ceil(server_share * (observer.max_registry_size // 3 + 1))
-        self.log_event(f"downloading every epoch from {server_count} nodes")
-        source = observer.probe_holdings(server_count, self._core_count)
-        progress.phases[self._index] = Phase.SETTLED
-        if self.image.network.machine_count > 1:
-            self._wait_until(
-                lambda: min(progress.phases) == Phase.SETTLED,
-                self._stall_timeout_seconds / 4 + PROBE_TIMEOUT_SECONDS_PER_EPOCH * observer.state.epoch,
-            )
-            time.sleep(3 * PROGRESS_INTERVAL_SECONDS)  # The other machines wait for this one's report too.
-        self.supervisor.kill_nodes([node for node in self.supervisor.nodes.values() if node is not source], "run_ended")
-        machines = [index for index, phase in enumerate(progress.phases) if phase == Phase.SETTLED]
-        shares = dict(
-            zip(machines, divide_eras(observer.era_starts, observer.state.epoch, len(machines)), strict=False)
-        )
-        if source and (epochs := shares.get(self._index)):
-            self.log_event(f"fetching the weights of epochs {epochs[0]} to {epochs[-1]} and replaying every update")
-            with observer.connect_node(source) as url:
-                evaluation = evaluate_chain(self.image, url, epochs, observer.state.epoch, self._core_count)
-            self._history.append_observation(evaluation)
-        lag_seconds = round(self.image.network.state.max_lag_seconds.value, 4)
-        self._history.append_observation(MachineFinished(self._history.get_time(), self._index, lag_seconds))
+        nodes, epoch = self.supervisor.list_honest_nodes(), self.observer.state.epoch
+        self._log_statuses("behind at the end", [node for node in nodes if node.finalized_epoch < epoch])

@@ -26,6 +26,7 @@ FINAL_TIMEOUT_SECONDS = 60.0
 RESTORATION_TIMEOUT_SECONDS = 600.0
 PROBED_SIGNER_COUNT = 2
 MAX_RESTORING_NODE_COUNT = 64
+PROBES_PER_CORE = 2  # A probe and its node wait for each other.
 
 
 class Observer:
@@ -82,14 +83,14 @@ class Observer:
         self._record_hash(node, status.finalized_epoch, status.finalized_hash)
         return status
 
-    def probe_holdings(self, required_server_count: int, worker_count: int) -> Node | None:
+    def probe_holdings(self, required_server_count: int, core_count: int) -> Node | None:
         """Download every epoch from `required_server_count` registered nodes. Return the node that stores the most."""
         registered = {self.state.accounts[node_id].identity.name for node_id in self.state.registry}
         nodes = [node for node in self._supervisor.list_honest_nodes() if node.name in registered]
         nodes.sort(key=lambda node: node.start_epoch)
         missing_counts = dict.fromkeys(range(1, self.state.epoch + 1), required_server_count)
         holdings: list[tuple[list[int], list[int]]] = []
-        with open_fork_pool(self, worker_count) as submit:
+        with open_fork_pool(self, PROBES_PER_CORE * core_count) as submit:
             while remaining_nodes := nodes[len(holdings) :]:
                 epochs = [epoch for epoch, count in missing_counts.items() if count]
                 batch = remaining_nodes[: max(missing_counts.values(), default=0) or None]
@@ -139,7 +140,8 @@ class Observer:
         self.on_state(state)
 
     def _record_hash(self, node: Node, epoch: int, checkpoint_hash: str) -> None:
-        self._history.append_observation(HashReported(self._history.get_time(), node.name, epoch, checkpoint_hash))
+        if self._image.is_recording.value or epoch <= self.state.epoch:
+            self._history.append_observation(HashReported(self._history.get_time(), node.name, epoch, checkpoint_hash))
 
     def _probe_signers(self, parent: ChainState, entry: LedgerEntry) -> None:
         signer_ids = select_members(decode_mask(entry.certificate.aggregate.signers), parent.registry)

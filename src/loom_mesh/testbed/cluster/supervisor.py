@@ -7,10 +7,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
-import psutil
 
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.state import ChainState
@@ -20,11 +18,11 @@ from loom_mesh.node.first_start import declare_first_start
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.storage.files import write_atomic_file
-from loom_mesh.testbed.checker.history import NodePaused, NodeStarted, NodeStopped, StopReason
+from loom_mesh.testbed.checker.history import Counters, NodePaused, NodeStarted, NodeStopped, StopReason
 from loom_mesh.testbed.cluster.disks import apply_disk_state, back_up_store
 from loom_mesh.testbed.cluster.node_image import LOG_FILE_NAME, NodeImage
 from loom_mesh.testbed.emulation.links import LOOPBACK_HOST
-from loom_mesh.testbed.emulation.processes import fork_process
+from loom_mesh.testbed.emulation.processes import CpuUsage, fork_process, read_cpu_usage
 from loom_mesh.testbed.hosts import create_random
 from loom_mesh.testbed.scenario import DiskState
 
@@ -32,11 +30,6 @@ BOOTSTRAP_PEER_COUNT = 3
 LEAVE_TIMEOUT_SECONDS = 600.0  # A leaver keeps voting for a few epochs.
 LOG_TAIL_CHARACTERS = 1200
 CORRUPT_STORE_MESSAGE = "restart the node"  # A node that finds structural damage while running exits with this advice.
-
-
-class _CpuUsage(NamedTuple):
-    busy_seconds: float = 0.0
-    wait_seconds: float = 0.0
 
 
 @dataclass
@@ -51,6 +44,7 @@ class Node:
     has_corrupt_disk: bool = False
     finalized_epoch: int = -1  # Since the last start; -1 until the node has loaded its store.
     start_epoch: int = 0  # The mesh's epoch at the last start.
+    final_readings: tuple[Counters, CpuUsage] | None = None  # From the end of the recording, if the node runs on.
 
     def send_signal(self, number: int) -> None:
         if self.process and self.process.pid and self.process.exitcode is None:
@@ -85,7 +79,7 @@ class Supervisor:
         node.generation += disk == "new_identity"
         node.name = population.get_name(slot, node.generation)
         node.finalized_epoch = -1
-        node.start_epoch = max(state.epoch, *self._network.progress.epochs)  # On a new machine, `state` is the genesis.
+        node.start_epoch = max(state.epoch, self._network.progress.epoch)  # On a new machine, `state` is the genesis.
         self._create_directory(node, state)
         identities = [state.accounts[node_id].identity for node_id in state.roster.public_nodes if state.epoch]
         addresses = {identity.transport_key: self._get_advertised_address(identity.name) for identity in identities}
@@ -130,11 +124,17 @@ class Supervisor:
     def kill_nodes(self, nodes: Iterable[Node], reason: StopReason = "killed") -> None:
         """Kill all of `nodes` at one moment, and then reap them."""
         running = [node for node in nodes if node.process]
-        usages = [_read_cpu_usage(node) for node in running]
+        usages = [read_cpu_usage(node.process) for node in running]
         for node in running:
             node.send_signal(signal.SIGKILL)
         for node, usage in zip(running, usages, strict=True):
             self._reap_node(node, reason, usage)
+
+    def end_recording(self) -> None:
+        """The nodes keep running for the final checks, but nothing that they do from now on belongs to the run."""
+        self._image.is_recording.value = False
+        for node in self.nodes.values():
+            node.final_readings = self._network.read_counters(node.slot), read_cpu_usage(node.process)
 
     def request_leave(self, node: Node) -> None:
         if node.process and node.leave_deadline is None:
@@ -166,7 +166,7 @@ class Supervisor:
                     self.kill_nodes([node], "exited" if node.process.exitcode == 1 else "left")
             elif node.process.exitcode is not None:
                 is_expected = node.has_corrupt_disk and CORRUPT_STORE_MESSAGE in self._read_log_tail(node)
-                self._reap_node(node, "left" if is_expected else "exited", _CpuUsage())
+                self._reap_node(node, "left" if is_expected else "exited", CpuUsage())
                 failed += [] if is_expected else [node]
         return failed
 
@@ -182,7 +182,7 @@ class Supervisor:
         path = self.get_directory(node).path / LOG_FILE_NAME
         return path.read_text(encoding="utf-8", errors="replace")[-LOG_TAIL_CHARACTERS:] if path.exists() else ""
 
-    def _reap_node(self, node: Node, reason: StopReason, usage: _CpuUsage) -> None:
+    def _reap_node(self, node: Node, reason: StopReason, usage: CpuUsage) -> None:
         if (process := node.process) is None:
             return
         self._network.state.ports[node.slot] = 0
@@ -190,16 +190,7 @@ class Supervisor:
         log_tail = f"exit code {process.exitcode}\n{self._read_log_tail(node)}" if reason == "exited" else ""
         node.process, node.is_paused, node.leave_deadline = None, False, None
         process.close()
-        now, counters = self._history.get_time(), self._network.read_counters(node.slot)
+        counters, usage = node.final_readings or (self._network.read_counters(node.slot), usage)
+        now = self._history.get_time()
         stopped = NodeStopped(now, node.name, reason, counters, usage.busy_seconds, log_tail, usage.wait_seconds)
         self._history.append_observation(stopped)
-
-
-def _read_cpu_usage(node: Node) -> _CpuUsage:
-    busy_seconds = wait_seconds = 0.0
-    with contextlib.suppress(psutil.Error, OSError):
-        if node.process and node.process.exitcode is None:
-            times = psutil.Process(node.process.pid).cpu_times()
-            busy_seconds = times.user + times.system
-            wait_seconds = int(Path(f"/proc/{node.process.pid}/schedstat").read_bytes().split()[1]) / 1e9
-    return _CpuUsage(round(busy_seconds, 2), round(wait_seconds, 2))

@@ -206,6 +206,13 @@ class EncapsulatingSocket(UdpSocket):
         super()._read_datagrams(unwrap_packet)
 
 
+def open_listening_socket(address: Address) -> socket.socket:
+    try:
+        return socket.create_server(address, family=socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+    except OSError as error:
+        raise OSError(f"cannot listen on TCP {address=}: {error.strerror}") from error
+
+
 def open_datagram_socket(address: Address) -> socket.socket:
     datagram_socket = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM)
     datagram_socket.setblocking(False)

@@ -29,8 +29,8 @@ class EmulatedNetwork:
         hosts: Sequence[Address] = (),
         machine_index: int = 0,
     ) -> None:
-        self.machine_index, self.machine_count = machine_index, max(1, len(hosts))
-        self.state, self.progress = RouterState(profiles), Progress(self.machine_count)
+        self.hosts, self.machine_index, self.machine_count = hosts, machine_index, max(1, len(hosts))
+        self.state, self.progress = RouterState(profiles), Progress(self.machine_count, machine_index)
         self.traffic_source = select_traffic_source(config)
         self.links: dict[int, Link] = {}
         slots = range(machine_index, len(profiles), self.machine_count)

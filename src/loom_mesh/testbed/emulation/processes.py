@@ -7,14 +7,32 @@ import signal
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from multiprocessing.process import BaseProcess
-from typing import Any
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import psutil
 
 from loom_mesh.testbed.emulation.linux import bind_lifetime_to_parent
 
 _inherited_value: object
 
 
-def fork_process(run_child: Callable[[], None]) -> BaseProcess:
+class CpuUsage(NamedTuple):
+    busy_seconds: float = 0.0
+    wait_seconds: float = 0.0  # For which the main thread was ready to run, but had no core.
+
+
+def read_cpu_usage(process: BaseProcess | psutil.Process | None) -> CpuUsage:
+    busy_seconds = wait_seconds = 0.0
+    with contextlib.suppress(psutil.Error, OSError):
+        if process and getattr(process, "exitcode", None) is None:
+            times = psutil.Process(process.pid).cpu_times()
+            busy_seconds = times.user + times.system
+            wait_seconds = int(Path(f"/proc/{process.pid}/schedstat").read_bytes().split()[1]) / 1e9
+    return CpuUsage(round(busy_seconds, 2), round(wait_seconds, 2))
+
+
+def fork_process(run_child: Callable[[], None], has_children: bool = False) -> BaseProcess:
     parent_pid = os.getpid()
 
     def start_child() -> None:
@@ -23,7 +41,7 @@ def fork_process(run_child: Callable[[], None]) -> BaseProcess:
         bind_lifetime_to_parent(parent_pid)
         run_child()
 
-    process = multiprocessing.get_context("fork").Process(target=start_child, daemon=True)
+    process = multiprocessing.get_context("fork").Process(target=start_child, daemon=not has_children)
     process.start()
     return process
 

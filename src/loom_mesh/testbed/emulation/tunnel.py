@@ -1,10 +1,11 @@
 """Joins the routers of several machines over one UDP port each.
 
-Besides the nodes' packets, a machine sends only its own progress: its phase, its latest finalized epoch and its run
-time. Each launcher derives what to do from the scenario and from that progress; none takes commands.
+Besides the nodes' packets, a machine sends only its own `MachineStatus`. Each launcher derives what to do from the
+scenario and from those; none takes commands.
 """
 
 import contextlib
+import ctypes
 import math
 import struct
 import time
@@ -16,8 +17,10 @@ from loom_mesh.network.interface import Address
 from loom_mesh.testbed.emulation.links import open_datagram_socket
 from loom_mesh.testbed.emulation.profile import MTU_BYTES
 
-PROGRESS = struct.Struct("!BId")
+RUN_SECONDS = struct.Struct("!d")
 RUN_PREFIX_BYTES = 8
+REPEAT_INTERVAL_SECONDS = 1.0  # Of an unchanged status, while the mesh runs.
+SILENCE_TIMEOUT_SECONDS = 15.0  # Then a machine counts as failed.
 
 
 class Phase(IntEnum):
@@ -26,16 +29,45 @@ class Phase(IntEnum):
     RUNNING = 2
     SETTLING = 3  # The run is over, and the machine waits for its nodes to reach the last epoch.
     SETTLED = 4
+    PROBED = 5  # The machine has no more requests to its nodes, which may ask those of other machines.
+    COLLECTED = 6  # The first machine has all histories.
+
+
+class MachineStatus(ctypes.BigEndianStructure):
+    _fields_ = (
+        ("epoch", ctypes.c_uint32),  # The latest one that an honest node has finalized.
+        ("chain_epoch", ctypes.c_uint32),  # The latest one that the observer has fetched, from `Phase.SETTLED` on.
+        ("overrun_count", ctypes.c_uint32),
+        ("cpu_wait_share", ctypes.c_float),
+        ("is_stopped", ctypes.c_uint8),  # The run ends early, on request.
+        ("phase", ctypes.c_uint8),
+    )
 
 
 class Progress:
-    """By machine index, in memory that the launcher shares with its router."""
+    """By machine index, in memory that the launcher shares with its router. Times are on this machine's clock."""
 
-    def __init__(self, machine_count: int) -> None:
-        self.phases = RawArray("B", machine_count)
-        self.epochs = RawArray("I", machine_count)
-        self.origins = RawArray("d", [math.nan] * machine_count)  # Start of the run, on this machine's monotonic clock.
+    def __init__(self, machine_count: int, machine_index: int) -> None:
+        self.machines: Sequence[MachineStatus] = list(RawArray(MachineStatus, machine_count))
+        self.local = self.machines[machine_index]
+        self.origins = RawArray("d", [math.nan] * machine_count)  # The start of the run.
+        self.arrival_times = RawArray("d", [-math.inf] * machine_count)  # Of the latest status.
+        self.arrival_times[machine_index] = math.inf
         self.has_other_run = RawArray("B", machine_count)
+
+    @property
+    def epoch(self) -> int:
+        return int(max(machine.epoch for machine in self.machines))
+
+    @property
+    def phase(self) -> Phase:
+        return Phase(max(machine.phase for machine in self.machines))
+
+    def is_alive(self, machine_index: int) -> bool:
+        return bool(time.monotonic() < self.arrival_times[machine_index] + SILENCE_TIMEOUT_SECONDS)
+
+    def has_all_reached(self, phase: Phase) -> bool:
+        return all(machine.phase >= phase or not self.is_alive(index) for index, machine in enumerate(self.machines))
 
 
 class Tunnel:
@@ -45,6 +77,7 @@ class Tunnel:
         self._peers = {host: index for index, host in enumerate(hosts) if index != machine_index}
         self._packet_prefix, self._progress_prefix = (run_id[:RUN_PREFIX_BYTES] + tag for tag in (b"D", b"P"))
         self._socket = open_datagram_socket(hosts[machine_index])
+        self._sent_status, self._repeat_time = b"", 0.0
 
     def fileno(self) -> int:
         return self._socket.fileno()
@@ -56,10 +89,13 @@ class Tunnel:
         self._send_datagram(self._packet_prefix + packet, self._hosts[machine_index])
 
     def send_progress(self) -> None:
-        progress, index = self._progress, self._index
+        progress, now, status = self._progress, time.monotonic(), bytes(self._progress.local)
+        if status == self._sent_status and now < self._repeat_time and progress.local.phase == Phase.RUNNING:
+            return
+        self._sent_status, self._repeat_time = status, now + REPEAT_INTERVAL_SECONDS
         for host in self._peers:
-            fields = (progress.phases[index], progress.epochs[index], time.monotonic() - progress.origins[index])
-            self._send_datagram(self._progress_prefix + PROGRESS.pack(*fields), host)
+            run_seconds = RUN_SECONDS.pack(time.monotonic() - progress.origins[self._index])
+            self._send_datagram(self._progress_prefix + run_seconds + status, host)
 
     def receive_packets(self) -> Iterator[bytes]:
         """Yield the waiting packets, and store the progress reports among them."""
@@ -73,10 +109,10 @@ class Tunnel:
             prefix, body = datagram[: RUN_PREFIX_BYTES + 1], datagram[RUN_PREFIX_BYTES + 1 :]
             if prefix == self._packet_prefix:
                 yield body
-            elif prefix == self._progress_prefix and len(body) == PROGRESS.size:
-                phase, self._progress.epochs[index], run_seconds = PROGRESS.unpack(body)
-                self._progress.origins[index] = time.monotonic() - run_seconds
-                self._progress.phases[index] = phase
+            elif prefix == self._progress_prefix and len(body) == RUN_SECONDS.size + ctypes.sizeof(MachineStatus):
+                progress, now, status = self._progress, time.monotonic(), body[RUN_SECONDS.size :]
+                progress.arrival_times[index], progress.origins[index] = now, now - RUN_SECONDS.unpack_from(body)[0]
+                ctypes.memmove(ctypes.byref(progress.machines[index]), status, len(status))
             else:
                 self._progress.has_other_run[index] = True
 
