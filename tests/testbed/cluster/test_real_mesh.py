@@ -408,6 +408,9 @@ def test_sigterm_at_one_of_four_sharing_machines_ends_the_run_with_a_checked_rep
         launchers[2].terminate()
         assert [launcher.wait(300) for launcher in launchers] == [1, 0, 0, 0]
     report = json.loads((tmp_path / "0" / "report.json").read_text())
+    assert {path.name for path in (tmp_path / "0" / "collected").iterdir()} == {
+        f"history-{index}.jsonl.gz" for index in range(4)
+    }
     epoch_count = report["finalized_epoch_count"]
     assert report["violations"] == {"P6": [f"finalization stopped at epoch {epoch_count} of 1000"]}
     assert report["replayed_update_count"] >= epoch_count >= 6 and report["validation_losses"][epoch_count - 1]

@@ -37,10 +37,12 @@ def hosts():
 def services(tmp_path, hosts):
     """Group 0 has its homes on machines 0 and 1."""
     with contextlib.ExitStack() as stack:
-        yield [
-            stack.enter_context(contextlib.closing(ResultService(LEARNER, tmp_path / str(index), 1, 1, hosts, index)))
-            for index in range(3)
-        ]
+        services = []
+        for index, host in enumerate(hosts):
+            with socket.create_server(host) as listener:
+                services.append(ResultService(LEARNER, tmp_path / str(index), 1, 1, hosts, index, listener))
+            stack.callback(services[-1].close)
+        yield services
 
 
 def connect_learner(service, has_base=True):
@@ -113,6 +115,7 @@ def test_tcp_port_answers_only_task_queries(services, hosts, request_bytes):
 def test_query_holds_every_input_of_a_task():
     task = Task(1, 2, b"seed", SETTINGS, lambda: False, 3, b"salt", lambda: True)
     decoded = TaskQuery(b"", encode_task(task), 2, None).decode_task()
+    assert not decoded.is_cancelled()
     assert dataclasses.replace(decoded, is_cancelled=task.is_cancelled) == dataclasses.replace(
         task, can_release_residual=None
     )

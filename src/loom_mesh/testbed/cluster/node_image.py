@@ -74,7 +74,8 @@ class NodeImage:
         """Nodes with a mirror share no results, because each must read its batches from its own mirror."""
         population, network = self.population, self.network
         if population.scenario.cpu.shares_results and not population.has_mirror:
-            group_count, machine = population.genesis.plan.max_group_count, (network.hosts, network.machine_index)
+            group_count = population.genesis.plan.max_group_count
+            machine = network.hosts, network.machine_index, network.listener
             self.results = ResultService(self.learner, directory, group_count, worker_count, *machine)
 
     def close(self) -> None:

@@ -4,11 +4,12 @@ import contextlib
 import functools
 import os
 import resource
+import socket
 from collections.abc import Sequence
 
 from loom_mesh.network.interface import Address
 from loom_mesh.testbed.checker.history import Counters, TrafficSource
-from loom_mesh.testbed.emulation.links import KernelLink, Link, ProcessLink
+from loom_mesh.testbed.emulation.links import KernelLink, Link, ProcessLink, open_listening_socket
 from loom_mesh.testbed.emulation.processes import fork_process
 from loom_mesh.testbed.emulation.profile import LinkProfile
 from loom_mesh.testbed.emulation.router import Router, RouterState
@@ -37,7 +38,9 @@ class EmulatedNetwork:
         _raise_descriptor_limit(DESCRIPTORS_PER_SLOT * len(slots))
         with contextlib.ExitStack() as stack:
             self._tunnel = Tunnel(hosts, machine_index, run_id, self.progress) if len(hosts) > 1 else None
+            self.listener: socket.socket | None = None  # TCP, for shared results and then for the final checks.
             stack.callback(self.close_descriptors)
+            self.listener = open_listening_socket(hosts[machine_index]) if self._tunnel else None
             for slot in slots:
                 is_kernel = self.traffic_source == "kernel"
                 get_addressing = functools.partial(self.state.get_addressing, slot)
@@ -66,6 +69,8 @@ class EmulatedNetwork:
     def close_descriptors(self, kept_slot: int | None = None) -> None:
         if self._tunnel:
             self._tunnel.close()
+        if self.listener:
+            self.listener.close()
         for slot, link in self.links.items():
             if slot != kept_slot:
                 link.close()

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import socket
 import tempfile
 import time
 from collections.abc import Iterator
@@ -11,7 +12,6 @@ from pathlib import Path
 from loom_mesh.api.http_client import ApiError, stream_response
 from loom_mesh.network.udp import format_address
 from loom_mesh.storage.files import write_atomic_file
-from loom_mesh.testbed.emulation.links import open_listening_socket
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 from loom_mesh.testbed.emulation.processes import fork_process
 from loom_mesh.testbed.emulation.tunnel import Phase
@@ -46,16 +46,20 @@ class PublishedFiles:
         return None
 
 
+def _serve_directory(listener: socket.socket, directory: str) -> None:
+    handler = functools.partial(_QuietHandler, directory=directory)
+    server = ThreadingHTTPServer(listener.getsockname(), handler, bind_and_activate=False)
+    server.socket.close()
+    server.socket = listener
+    server.serve_forever()
+
+
 @contextlib.contextmanager
 def serve_files(network: EmulatedNetwork) -> Iterator[PublishedFiles]:
     """Listen on the TCP port of this machine, if there are several."""
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
-        if network.machine_count > 1:
-            handler = functools.partial(_QuietHandler, directory=directory)
-            with ThreadingHTTPServer(("", 0), handler, bind_and_activate=False) as server:
-                server.socket.close()
-                server.socket = open_listening_socket(network.hosts[network.machine_index])
-                process = fork_process(server.serve_forever)
+        if listener := network.listener:
+            process = fork_process(lambda: _serve_directory(listener, directory))
             cleanup.callback(process.join)
             cleanup.callback(process.kill)
         yield PublishedFiles(network, Path(directory))

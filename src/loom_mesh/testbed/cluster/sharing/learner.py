@@ -14,6 +14,7 @@ from loom_mesh.testbed.cluster.sharing.framing import encode_frame, receive_fram
 from loom_mesh.testbed.cluster.sharing.queries import (
     DeltaQuery,
     DeltaResult,
+    Failure,
     HomeQuery,
     Query,
     Result,
@@ -77,9 +78,8 @@ class _SharedCalls:
             return Update(result.change_hash, result.slices, reference, task.commitment_salt)
         if residual is None:
             return self._learner.compute_update(base, task, None)
-        if result is None:  # The trainer then recomputes its residual from its own archive.
-            raise ChainError(task.epoch, f"the cache has lost the inputs of the residual of group {task.group}")
-        raise RuntimeError(f"the task of epoch {task.epoch} and group {task.group} failed: {result}")
+        # The trainer then recomputes its residual from its own archive.
+        raise ChainError(task.epoch, f"the cache has lost the inputs of the residual of group {task.group}")
 
     def _store_checkpoint(self, checkpoint: Checkpoint) -> bytes:
         if (digest := self._digests.get(checkpoint)) is None:
@@ -104,7 +104,9 @@ class _SharedCalls:
             connection.sendall(encode_frame(query))
             connection.settimeout(CANCELLATION_POLL_SECONDS)
             result: Result = receive_frame(connection, Result, check_cancellation)
-            return result
+        if isinstance(result, Failure):
+            raise RuntimeError(f"the cache could not evaluate a {type(query).__name__}: {result.reason}")
+        return result
 
     def _wait_for_duration(self, start_time: float, cpu_seconds: float) -> None:
         time.sleep(max(0, start_time + cpu_seconds / self._time_compression - time.monotonic()))

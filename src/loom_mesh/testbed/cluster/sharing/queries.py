@@ -1,5 +1,6 @@
 """The inputs and the results of the learner's two expensive functions, with digests in place of large values."""
 
+import dataclasses
 from typing import TypeAlias
 
 import msgspec
@@ -26,7 +27,7 @@ class TaskQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
         return hash_values("task query", self)
 
     def decode_task(self) -> Task:
-        return msgspec.msgpack.decode(self.encoded_task, type=Task)
+        return dataclasses.replace(msgspec.msgpack.decode(self.encoded_task, type=Task), is_cancelled=lambda: False)
 
 
 class HomeQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):

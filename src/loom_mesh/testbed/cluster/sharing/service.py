@@ -18,7 +18,6 @@ from loom_mesh.network.interface import Address
 from loom_mesh.testbed.cluster.sharing.cache import HOME_COUNT, Outcome, ResultCache
 from loom_mesh.testbed.cluster.sharing.evaluator import Evaluator
 from loom_mesh.testbed.cluster.sharing.queries import DeltaQuery, Result, TaskQuery
-from loom_mesh.testbed.emulation.links import open_listening_socket
 from loom_mesh.testbed.emulation.processes import fork_process, open_fork_pool
 
 RESIDUALS_PER_GROUP = 8  # Members that started their replay at different epochs have different residuals.
@@ -30,7 +29,7 @@ BACKLOG = 4096
 
 
 class ResultService:
-    """Create it before the nodes are forked. It listens on the TCP port of `hosts[machine_index]`."""
+    """Create it before the nodes are forked. The other `hosts` reach it through `listener`."""
 
     def __init__(
         self,
@@ -40,12 +39,13 @@ class ResultService:
         worker_count: int,
         hosts: Sequence[Address] = (),
         machine_index: int = 0,
+        listener: socket.socket | None = None,
     ) -> None:
         home_group_count = min(group_count, math.ceil(HOME_COUNT * group_count / max(1, len(hosts))))
         self.evaluator = Evaluator(learner, directory, MIN_RESIDUAL_COUNT + RESIDUALS_PER_GROUP * home_group_count)
         self.outcome_counts = cast(list[int], RawArray("q", len(Outcome)))
         self._worker_count = min(worker_count, 2 * home_group_count)
-        self._hosts, self._machine_index = hosts, machine_index
+        self._hosts, self._machine_index, self._machine_socket = hosts, machine_index, listener
         with contextlib.ExitStack() as resources, contextlib.ExitStack() as sockets:
             resources.callback(shutil.rmtree, directory, ignore_errors=True)
             # Unlike an abstract socket, a path is reachable from every network namespace. It must be short.
@@ -53,7 +53,6 @@ class ResultService:
             self._node_socket = sockets.enter_context(socket.socket(socket.AF_UNIX))
             self._node_socket.bind(self.socket_path)
             self._node_socket.listen(BACKLOG)
-            self._machine_socket = sockets.enter_context(open_listening_socket(hosts[machine_index])) if hosts else None
             self.process = fork_process(self._run_service, has_children=True)
             resources.callback(self.process.join)
             resources.callback(self.process.kill)
