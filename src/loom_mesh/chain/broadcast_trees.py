@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.node_ids import create_id_array
@@ -43,7 +44,7 @@ class BroadcastTrees:
         registry: Sequence[int],
         classes: Integers,
         uplink_shares: Floats,
-        keys: Sequence[int],
+        keys: ArrayLike,
         aggregators: Iterable[int] = (),
         absent_nodes: Iterable[int] = (),
     ) -> None:

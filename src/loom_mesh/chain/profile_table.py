@@ -11,6 +11,7 @@ from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.chain.records import Profile
 
 IntegerArray: TypeAlias = NDArray[np.int64]
+Flags: TypeAlias = NDArray[np.bool_]
 
 
 class _Account(Protocol):
@@ -27,7 +28,7 @@ class ProfileTable(NamedTuple):
     lacks_history: IntegerArray
 
     @property
-    def is_public(self) -> NDArray[np.bool_]:
+    def is_public(self) -> Flags:
         return np.asarray(self.reachability & 3 == PUBLIC)
 
 

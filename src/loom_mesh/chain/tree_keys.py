@@ -3,6 +3,7 @@
 import hashlib
 
 import numpy as np
+from numpy.typing import NDArray
 
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_values
@@ -18,7 +19,7 @@ def advance_tree_seeds(state: ChainState) -> tuple[bytes, ...]:
     return state.tree_seeds[-1] if state.tree_seeds else hash_values("tree seed", state.beacon), state.beacon
 
 
-def draw_tree_keys(state: ChainState, *purpose: object) -> list[int]:
+def draw_tree_keys(state: ChainState, *purpose: object) -> NDArray[np.uint64]:
     """Return a key for each account. It changes once per `REDRAW_EPOCH_COUNT`, in an epoch that depends on the id."""
     count = len(state.accounts)
     previous, current = (
@@ -26,5 +27,4 @@ def draw_tree_keys(state: ChainState, *purpose: object) -> list[int]:
         for seed in state.tree_seeds
     )
     is_redrawn = np.arange(count) * REDRAW_STRIDE % REDRAW_EPOCH_COUNT <= state.epoch % REDRAW_EPOCH_COUNT
-    keys: list[int] = np.where(is_redrawn, current, previous).tolist()
-    return keys
+    return np.where(is_redrawn, current, previous)

@@ -8,16 +8,20 @@ load of failed views on each, and makes each set the standby of the other.
 
 import bisect
 import functools
-import heapq
-from collections import Counter
+import itertools
 from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
-from loom_mesh.chain.bitmaps import build_mask
+from loom_mesh.chain.bitmaps import select_members
+from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.chain.pace import get_pace_seconds
-from loom_mesh.chain.reachability import PUNCHABLE, can_connect, is_public
+from loom_mesh.chain.profile_table import Flags, IntegerArray
+from loom_mesh.chain.reachability import PUNCHABLE
 from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.chain.relay_tree import CONNECTABLE
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.tree_keys import draw_tree_keys
 
@@ -37,6 +41,10 @@ CONTRIBUTION_BYTES = 150  # At IP level, without the bitmap.
 MAX_MILESTONE_COUNT = 6  # The reports of a range in view 0, from all aggregators of one set together.
 MAX_RECEIVED_MILESTONE_COUNT = 32  # From all children of a range.
 MAX_DISPENSABLE_SHARE = 0.1  # Of the committee.
+
+_KEY_BITS, _ID_BITS = 31, 20
+_FASTEST_RANK, _PUBLIC_RANK, _SLOW_RANK, _ROLE_RANK = (1 << _KEY_BITS + _ID_BITS + bit for bit in range(4))
+_ABSENT_RANK = 1 << 62
 
 
 @dataclass(eq=False)
@@ -84,24 +92,40 @@ def get_set_index(topic: Topic) -> int:
 
 def select_fast_nodes(state: ChainState, nodes: Sequence[int], planned_bytes_per_second: float) -> Sequence[int]:
     """Leave out the nodes that declare a slow uplink, unless they are half of `nodes`."""
-    min_rate, accounts = MIN_FAST_UPLINK_SHARE * planned_bytes_per_second, state.accounts
-    fast_nodes = [node for node in nodes if not 0 < accounts[node].profile.uplink_bytes_per_second < min_rate]
-    return fast_nodes if 2 * len(fast_nodes) > len(nodes) and len(fast_nodes) >= MIN_FAST_NODE_COUNT else nodes
+    ids = create_id_array(nodes)
+    return list(itertools.compress(nodes, _mark_fast_nodes(state, ids, planned_bytes_per_second)[ids].tobytes()))
 
 
-def _select_punchable_nodes(state: ChainState, nodes: Sequence[int]) -> set[int]:
+def _mark_fast_nodes(state: ChainState, ids: IntegerArray, planned_bytes_per_second: float) -> Flags:
+    rates = state.profiles.uplink_bytes_per_second
+    is_fast: Flags = (rates == 0) | (rates >= MIN_FAST_UPLINK_SHARE * planned_bytes_per_second)
+    count = np.count_nonzero(is_fast[ids])
+    return is_fast if 2 * count > len(ids) and count >= MIN_FAST_NODE_COUNT else np.ones_like(is_fast)
+
+
+def _mark_punchable_nodes(state: ChainState) -> Flags:
     """In long epochs, a path between two NATs costs more keepalives than votes, so only public nodes count.
 
     The limit differs between nodes, so that a pace near it changes few edges.
     """
     excess_seconds = max(get_pace_seconds(state), state.assignments[0].task_seconds) - MIN_LONG_EPOCH_SECONDS
-    classes = ((node, state.accounts[node].profile.reachability) for node in nodes)
-    return {
-        node
-        for node, reachability in classes
-        if is_public(reachability)
-        or (can_connect(PUNCHABLE, reachability) and excess_seconds < node % LONG_EPOCH_RANGE_SECONDS)
-    }
+    is_short = excess_seconds < np.arange(len(state.accounts)) % LONG_EPOCH_RANGE_SECONDS
+    is_punchable: Flags = state.profiles.is_public | CONNECTABLE[PUNCHABLE, state.profiles.reachability] & is_short
+    return is_punchable
+
+
+def _mark_nodes(state: ChainState, node_ids: Sequence[int]) -> Flags:
+    flags = np.zeros(len(state.accounts), bool)
+    flags[create_id_array(node_ids)] = True
+    return flags
+
+
+def _mark_absent_nodes(state: ChainState, min_miss_count: int) -> Flags:
+    return _mark_nodes(state, [node for node, count in state.missed_heartbeats.items() if count >= min_miss_count])
+
+
+def _pack_mask(flags: Flags) -> int:
+    return int.from_bytes(np.packbits(flags, bitorder="little").tobytes(), "little")
 
 
 def _split_nodes(nodes: Sequence[int], max_count: int) -> Iterator[Sequence[int]]:
@@ -123,20 +147,21 @@ class VoteTree:
     def __init__(self, state: ChainState, committee: Sequence[int], planned_bytes_per_second: float) -> None:
         """`committee` is the registry of `state` or of a recent block. Only registered nodes aggregate."""
         self.committee, self.is_flat = committee, len(committee) <= MAX_FLAT_SIZE
-        self.indices = {node: index for index, node in enumerate(committee)}
-        self._state, self._registry = state, set(state.registry)
-        self._punchable_nodes = _select_punchable_nodes(state, committee)
+        self.indices, ids = dict(zip(committee, itertools.count())), create_id_array(committee)
+        is_punchable = _mark_punchable_nodes(state)
+        self._punchable_mask = _pack_mask(is_punchable[ids])  # Both masks are over the committee.
+        self._expected_mask = _pack_mask(~_mark_absent_nodes(state, UNEXPECTED_MISS_COUNT)[ids])
         root_level = 1
         while not self.is_flat and _get_max_size(root_level) < len(committee):
             root_level += 1
         self.levels: list[list[VoteRange]] = [[] for _ in range(root_level + 1)]
         self.cells: dict[int, VoteRange] = {}  # By voter.
         self.roles: dict[int, list[tuple[VoteRange, int]]] = {}  # By aggregator, each with the index of its set.
-        self.root = self._add_range(root_level, committee, None)
-        self.has_few_candidates = 2 * len(self._punchable_nodes) < len(committee)  # A third of them can be hostile.
+        self.root = self._add_range(root_level, committee, (1 << len(committee)) - 1, None)
+        self.has_few_candidates = 2 * self._punchable_mask.bit_count() < len(committee)  # A third can be hostile.
         self.is_degraded = self.root.expected_count < DEGRADED_EXPECTED_SHARE * len(committee)
         if not self.is_flat:
-            self._assign_roles(planned_bytes_per_second)
+            self._assign_roles(_AggregatorSelector(state, ids, is_punchable, planned_bytes_per_second))
 
     def is_dispensable(self, vote_range: VoteRange) -> bool:
         """Return whether a quorum probably needs no vote of `vote_range`."""
@@ -164,63 +189,82 @@ class VoteTree:
                     outbound_bytes += item.parent.copy_count * _count_report_bytes(item, topic) // item.copy_count
         return outbound_bytes, inbound_bytes
 
-    def _add_range(self, level: int, voters: Sequence[int], parent: VoteRange | None) -> VoteRange:
-        span, miss_counts = range(self.indices[voters[0]], self.indices[voters[-1]] + 1), self._state.missed_heartbeats
-        mask = build_mask(self.indices[node] - span.start for node in voters)
-        expected_count = sum(miss_counts.get(node, 0) < UNEXPECTED_MISS_COUNT for node in voters)
+    def _add_range(self, level: int, voters: Sequence[int], class_mask: int, parent: VoteRange | None) -> VoteRange:
+        """`voters` are consecutive among the committee members that `class_mask` selects."""
+        span = range(self.indices[voters[0]], self.indices[voters[-1]] + 1)
+        mask = class_mask >> span.start & (1 << len(span)) - 1
+        expected_count = (self._expected_mask >> span.start & mask).bit_count()
         vote_range = VoteRange(level, len(self.levels[level]), span, voters, mask, expected_count, parent)
         self.levels[level].append(vote_range)
         if level == 1:
-            vote_range.needs_public = not self._punchable_nodes.issuperset(voters)
+            vote_range.needs_public = bool(~self._punchable_mask >> span.start & mask)
             self.cells.update(dict.fromkeys(voters, vote_range))
             return vote_range
-        classes = [voters]
-        if level == 2:
-            classes = [[node for node in voters if (node in self._punchable_nodes) == flag] for flag in (False, True)]
-        for nodes in classes:
+        for child_mask in (~self._punchable_mask, self._punchable_mask) if level == 2 else (class_mask,):
+            nodes = select_members(child_mask >> span.start & mask, voters) if level == 2 else voters
             blocks = _split_nodes(nodes, _get_max_size(level - 1))
-            vote_range.children += [self._add_range(level - 1, block, vote_range) for block in blocks]
+            vote_range.children += [self._add_range(level - 1, block, child_mask, vote_range) for block in blocks]
         return vote_range
 
-    def _assign_roles(self, planned_bytes_per_second: float) -> None:
-        """Each level has its own keys, so that a vacancy does not promote one node of every lower level.
-
-        Public nodes come last, since they supply the nodes that cannot punch holes, and newcomers.
-        """
-        state, role_counts = self._state, Counter[int]()
-        punchable_nodes = self._punchable_nodes & self._registry
-        profiles = {node: state.accounts[node].profile for node in punchable_nodes}
-        public_nodes = {node for node, profile in profiles.items() if is_public(profile.reachability)}
-        min_rate = MIN_FASTEST_UPLINK_SHARE * planned_bytes_per_second
-        fastest_nodes = {node for node, profile in profiles.items() if profile.uplink_bytes_per_second >= min_rate}
-        fast_nodes = select_fast_nodes(state, self.committee, planned_bytes_per_second)
-        preferred_nodes = set(fast_nodes).intersection(state.candidates.nodes)
-        absent_nodes = {node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT}
-
-        def select_nodes(item: VoteRange, count: int, keys: list[int], avoided_nodes: Set[int]) -> list[int]:
-            def rank_node(node: int) -> tuple[int, ...]:
-                availability = node in absent_nodes, role_counts[node], node not in preferred_nodes
-                return *availability, node in public_nodes, node in avoided_nodes, keys[node]
-
-            eligible_nodes, source = public_nodes if item.needs_public else punchable_nodes, item
-            while True:
-                nodes = heapq.nsmallest(count, eligible_nodes.intersection(source.voters), key=rank_node)
-                if not source.parent or (len(nodes) == count and not any(rank_node(nodes[-1])[:2])):
-                    return nodes
-                source = source.parent
-
+    def _assign_roles(self, selector: "_AggregatorSelector") -> None:
         for level in range(self.root.level, 0, -1):
-            keys = draw_tree_keys(state, "votes", level)
+            selector.start_level(level)
             for item in self.levels[level]:
-                count = SET_COUNT * item.copy_count
-                item.aggregators = select_nodes(item, count, keys, fastest_nodes)
-                if item is self.root:
-                    fastest_roots = select_nodes(item, count, keys, punchable_nodes - fastest_nodes)
-                    item.aggregators = _merge_root_sets(fastest_roots, item.aggregators)
-                role_counts.update(item.aggregators)
+                item.aggregators = selector.select_aggregators(item)
                 for set_index in range(SET_COUNT):
+                    role = item, set_index
                     for node in item.list_set(set_index):
-                        self.roles.setdefault(node, []).append((item, set_index))
+                        self.roles.setdefault(node, []).append(role)
+
+
+class _AggregatorSelector:
+    """Gives each role to the eligible nodes with the lowest ranks.
+
+    From its highest bits down, a rank holds whether the node is absent, its number of roles, whether it is slow or no
+    candidate yet, whether it is public, whether it is among the fastest, its key and its id. Public nodes come late,
+    since they supply the nodes that cannot punch holes, and newcomers.
+    """
+
+    def __init__(
+        self, state: ChainState, ids: IntegerArray, is_punchable: Flags, planned_bytes_per_second: float
+    ) -> None:
+        profiles, is_eligible = state.profiles, is_punchable & _mark_nodes(state, state.registry)
+        is_fast = _mark_fast_nodes(state, ids, planned_bytes_per_second)
+        is_fastest = profiles.uplink_bytes_per_second >= MIN_FASTEST_UPLINK_SHARE * planned_bytes_per_second
+        self._state, self._is_eligible = state, (is_eligible, is_eligible & profiles.is_public)  # By `needs_public`.
+        self._eligible_ids: dict[tuple[VoteRange, bool], IntegerArray] = {}
+        self._ranks: IntegerArray = (
+            _ABSENT_RANK * _mark_absent_nodes(state, SUSPECT_MISS_COUNT)
+            + _SLOW_RANK * ~(is_fast & _mark_nodes(state, state.candidates.nodes))
+            + _PUBLIC_RANK * profiles.is_public
+            + _FASTEST_RANK * is_fastest
+        )
+
+    def start_level(self, level: int) -> None:
+        """Each level has its own keys, so that a vacancy does not promote one node of every lower level."""
+        keys = draw_tree_keys(self._state, "votes", level) >> 64 - _KEY_BITS
+        self._ranks = self._ranks & -_FASTEST_RANK | keys.astype(np.int64) << _ID_BITS | np.arange(len(keys))
+
+    def select_aggregators(self, item: VoteRange) -> list[int]:
+        nodes = self._select_nodes(item, self._ranks)
+        if item.parent is None:
+            nodes = _merge_root_sets(self._select_nodes(item, self._ranks ^ _FASTEST_RANK), nodes)
+        for node in nodes:
+            self._ranks[node] += _ROLE_RANK
+        return nodes
+
+    def _select_nodes(self, item: VoteRange, ranks: IntegerArray) -> list[int]:
+        """A range that has too few present nodes without a role takes those of its parent."""
+        count, source = SET_COUNT * item.copy_count, item
+        while True:
+            if (key := (source, item.needs_public)) not in self._eligible_ids:
+                ids = create_id_array(source.voters)
+                self._eligible_ids[key] = ids[self._is_eligible[item.needs_public][ids]]
+            (source_ranks := ranks[self._eligible_ids[key]]).sort()
+            lowest_ranks = source_ranks[:count].tolist()
+            if not source.parent or (len(lowest_ranks) == count and lowest_ranks[-1] < _ROLE_RANK):
+                return [rank % (1 << _ID_BITS) for rank in lowest_ranks]
+            source = source.parent
 
 
 def _merge_root_sets(fastest_nodes: Sequence[int], other_nodes: Sequence[int]) -> list[int]:
@@ -254,6 +298,6 @@ def get_aggregators(state: ChainState, planned_bytes_per_second: float) -> Set[i
     return create_vote_tree(state, state.registry, planned_bytes_per_second).roles.keys()
 
 
-@functools.lru_cache(maxsize=8)
+@functools.lru_cache(maxsize=4)
 def _create_cached_tree(key: _CacheKey) -> VoteTree:
     return VoteTree(key.state, key.committee, key.planned_bytes_per_second)
