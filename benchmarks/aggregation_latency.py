@@ -15,6 +15,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from loom_mesh.chain.profile_table import ProfileTableCache
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
 from loom_mesh.chain.records import Kind, Profile, Topic
 from loom_mesh.chain.thresholds import compute_quorum
@@ -54,9 +55,11 @@ class VotePhase:
         self.silent_nodes = set(self.random.sample(hostile_nodes, round(options.silent_share * len(hostile_nodes))))
         self.silent_nodes |= set(self.random.sample(self.nodes, round(options.stopped_share * len(self.nodes))))
         profiles = [Profile(item or PUBLIC, round(rate)) for item, rate in zip(classes, self.rates, strict=True)]
+        accounts = tuple(SimpleNamespace(profile=profile) for profile in profiles)
         self.state = SimpleNamespace(
             registry=tuple(self.nodes),
-            accounts=[SimpleNamespace(profile=profile) for profile in profiles],
+            accounts=accounts,
+            profiles=ProfileTableCache().get_table(accounts),
             candidates=SimpleNamespace(nodes=self.nodes),
             assignments=[SimpleNamespace(task_seconds=0)],
             tree_seeds=(b"", self.random.randbytes(8)),

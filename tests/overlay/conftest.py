@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from loom_mesh.chain.profile_table import ProfileTableCache
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
 from loom_mesh.chain.records import Profile
 from loom_mesh.network.wire import compute_wire_bytes
@@ -48,6 +49,12 @@ class OverlayNetwork:
                         self.schedule_event(receiver, 0.05, self._handle_message, node_id, receiver, effect.message)
 
 
+class ProfiledState(SimpleNamespace):
+    @functools.cached_property
+    def profiles(self):
+        return ProfileTableCache().get_table(tuple(self.accounts))
+
+
 @pytest.fixture
 def create_overlay_network():
     return OverlayNetwork
@@ -64,6 +71,6 @@ def create_tree_state():
         defaults |= {"pace_declarations": (), "assignments": [SimpleNamespace(task_seconds=0)]}
         accounts = [SimpleNamespace(profile=Profile(reachability)) for reachability in classes]
         candidates = SimpleNamespace(nodes=registry)
-        return SimpleNamespace(registry=registry, accounts=accounts, candidates=candidates, **defaults | fields)
+        return ProfiledState(registry=registry, accounts=accounts, candidates=candidates, **defaults | fields)
 
     return create_state
