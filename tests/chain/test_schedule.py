@@ -12,7 +12,7 @@ from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachab
 from loom_mesh.chain.planner import create_plan, plan_exchange
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Profile
-from loom_mesh.chain.schedule import TrafficSchedule
+from loom_mesh.chain.schedule import TrafficSchedule, create_schedule
 from loom_mesh.chain.state import Era
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.learning.model_config import MODEL_PRESETS
@@ -95,3 +95,16 @@ def test_slow_members_send_no_sketch_first_and_the_others_stay_within_the_planne
     for node in range(node_count):
         if not schedule.list_relayed_outputs(node) and get_reachability(era.links[node]) != PUBLIC:
             assert schedule.count_traffic(node).outbound_bytes <= plan.max_upload_bytes + plan.spare_bytes
+
+
+def test_only_a_new_merger_of_the_last_round_rebuilds_the_trees_of_the_delta():
+    _, era = draw_era(random.Random(1), RunConfig(), 2000, HOME_SHARES, 0.5)
+    topology = era.exchange.topology
+    mergers, output = topology.list_initial_mergers(), topology.delta_outputs[-1]
+    assert topology.round_count == 2
+    tree = create_schedule(era, mergers).get_output_tree(output)
+    for merge in 0, topology.merge_count - 1:
+        rotated = topology.rotate_mergers(mergers, {merge: MAX_MERGER_MISS_COUNT}, ())
+        other_tree = create_schedule(era, rotated).get_output_tree(output)
+        assert (other_tree is tree) == (merge == 0)
+        assert other_tree.producers == era.groups[rotated[-1]]

@@ -9,6 +9,7 @@ import itertools
 import math
 from fractions import Fraction
 
+import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.chain.beacon import derive_initial_beacon, shuffle_nodes
@@ -25,6 +26,7 @@ from loom_mesh.chain.forgery_budget import (
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability
 from loom_mesh.chain.planner import plan_exchange
+from loom_mesh.chain.profile_table import IntegerArray
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, ChainState, Era
 from loom_mesh.chain.task_sizes import list_slow_members
@@ -115,11 +117,17 @@ def _has_depleted_groups(mesh: MeshConfig, era: Era, registry: set[int]) -> bool
 
 
 @cache_latest_call
-def _index_members(era: Era) -> tuple[dict[int, int], set[int], set[int]]:
-    """Return the reachability by member, the public members and the attesters."""
-    classes = dict(zip(itertools.chain(*era.groups), map(get_reachability, era.links), strict=True))
-    collectors = {node_id for node_id, item in classes.items() if is_public(item)}
-    return classes, collectors, set(itertools.chain(*map(era.get_attesters, range(era.group_count))))
+def _index_members(era: Era) -> tuple[set[int], IntegerArray, IntegerArray, set[int], set[int]]:
+    """Return the members as a set and as an array, their reachability, the public members and the attesters."""
+    members, classes = list(itertools.chain(*era.groups)), list(map(get_reachability, era.links))
+    collectors = {node_id for node_id, item in zip(members, classes, strict=True) if is_public(item)}
+    return (
+        set(members),
+        np.array(members),
+        np.array(classes),
+        collectors,
+        set(itertools.chain(*map(era.get_attesters, range(era.group_count)))),
+    )
 
 
 def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
@@ -127,9 +135,8 @@ def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
     if era.is_provisional:
         quiet_epoch_count = state.epoch - max(0, *(account.presence_epoch for account in state.accounts))
         return quiet_epoch_count >= FOUNDER_RELINK_EPOCHS[0] + 1 or state.epoch >= FOUNDER_RELINK_EPOCHS[-1]
-    classes, collectors, attesters = _index_members(era)
-    accounts = state.accounts
-    relinked_count = sum([item != accounts[node_id].profile.reachability for node_id, item in classes.items()])
+    members, member_ids, classes, collectors, attesters = _index_members(era)
+    relinked_count = int(np.count_nonzero(state.profiles.reachability[member_ids] != classes))
     registry, frozen_nodes = set(state.registry), select_candidates(state).nodes
     candidates = registry.intersection(frozen_nodes)
     # Where a capture is possible, an early draw has fewer groups, so healthy groups are worth keeping.
@@ -141,7 +148,7 @@ def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
         or (relinked_count > 0 and state.epoch in FOUNDER_RELINK_EPOCHS)
         or 2 * len(collectors.intersection(state.roster.public_nodes)) < len(collectors)
         or not (collectors or candidates.isdisjoint(state.roster.public_nodes))
-        or divisor * len(candidates.difference(classes)) >= len(candidates)
+        or divisor * len(candidates - members) >= len(candidates)
         or divisor * len(attesters - registry) >= len(attesters)
         or divisor * abs(len(frozen_nodes) - era.candidate_count) >= len(frozen_nodes)
     )

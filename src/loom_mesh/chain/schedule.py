@@ -6,21 +6,20 @@ without a parent requests the chunk instead, which both ends reserve first.
 """
 
 import functools
-import heapq
 import itertools
 import math
-from collections import Counter
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.links import get_reachability, get_weight
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Era
+from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree, build_trees
 
-FORWARDING_DELAY = 0.5  # In transmissions of one chunk at the planned rate, like all times in a tree.
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
 MAX_PUBLIC_SLOWDOWN = 4
 ROOT_COUNT = 4
@@ -30,22 +29,7 @@ MIN_USUAL_COLLECTOR_COUNT = 4
 ROTATION_EPOCHS = 16  # Of a role's collectors, so that two hostile ones cannot hide false results for an era.
 INPUT_RELAY_COUNT = 2
 
-
-@dataclass
-class Tree:
-    sources: Sequence[int]
-    receivers: Sequence[int]  # Ascending. They may include sources.
-    arrival_times: dict[int, float]  # Of all its nodes, each after its parent. Sources have time 0.
-    producers: Sequence[int] = ()  # All nodes that compute the chunk, including those that are too slow to be sources.
-    parents: dict[int, int] = field(default_factory=dict)
-    child_counts: Counter[int] = field(default_factory=Counter)
-
-    @functools.cached_property
-    def end_time(self) -> float:
-        return max([1.0, *self.arrival_times.values()])
-
-    def get_arrival_time(self, node_id: int) -> float:
-        return self.arrival_times.get(node_id, self.end_time)
+_WEIGHTS = np.array(list(map(get_weight, range(256))))  # By link.
 
 
 class NodeTraffic(NamedTuple):
@@ -67,6 +51,10 @@ class TrafficSchedule:
         self._output_trees: dict[int, Tree] = {}
         self._attestation_trees: dict[int, Tree] = {}
         self._relayed_outputs: dict[int, list[int]] = {}  # By node.
+        # The delta's trees take most of the time, and depend only on the mergers of the last round.
+        first_count = max(0, len(mergers) - self._topology.slice_count)
+        delta_mergers = self._topology.list_initial_mergers()[:first_count] + mergers[first_count:]
+        self._delta_schedule = None if delta_mergers == mergers else create_schedule(era, delta_mergers)
 
     def get_group(self, role: int) -> int:
         return self._role_groups[role]
@@ -120,6 +108,8 @@ class TrafficSchedule:
         return self._attestation_trees[group]
 
     def get_output_tree(self, output: int) -> Tree:
+        if self._delta_schedule and output in self._topology.delta_outputs:
+            return self._delta_schedule.get_output_tree(output)
         if output not in self._output_trees:
             topology, role = self._topology, self._topology.get_role(output)
             is_delta = output in topology.delta_outputs
@@ -135,9 +125,9 @@ class TrafficSchedule:
             else:
                 receivers = [self._order_receivers(self._list_members(topology.get_consumer(item))) for item in outputs]
             stage = topology.get_stage(role)
-            count_max_children = functools.cache(functools.partial(self._count_max_children, stage))
+            max_counts = self._map_max_children(stage, self._nodes if is_delta else set(itertools.chain(*sources)))
             durations = self._delta_durations if is_delta and stage else self._durations
-            trees = self._build_trees(sources, receivers, count_max_children, durations, is_delta)
+            trees = build_trees(sources, receivers, self._links, durations, max_counts, is_delta)
             for item, tree in zip(outputs, trees, strict=True):
                 self._output_trees[item], tree.producers = tree, self._list_members(topology.get_role(item))
             for item in () if is_delta else outputs:
@@ -198,6 +188,16 @@ class TrafficSchedule:
         members = self._list_members(role)
         return members if self._topology.get_stage(role) else [node for node in members if node not in self._slow_nodes]
 
+    def _map_max_children(self, stage: int, nodes: Iterable[int]) -> dict[int, int]:
+        """The limit is computed once for all nodes of a group that have the same class and pace."""
+        kinds = {
+            node: (self._group_indices[node], get_reachability(self._links[node]), node in self._slow_nodes)
+            for node in nodes
+        }
+        examples = {kind: node for node, kind in kinds.items()}
+        counts = {kind: self._count_max_children(stage, node) for kind, node in examples.items()}
+        return {node: counts[kind] for node, kind in kinds.items()}
+
     def _count_max_children(self, stage: int, node_id: int) -> int:
         """Return the limit for the outputs of `stage`. Sketches and delta together stay within the planned uploads."""
         plan, round_count = self._plan, self._topology.round_count
@@ -241,11 +241,9 @@ class TrafficSchedule:
 
     def _order_receivers(self, nodes: Sequence[int]) -> list[int]:
         """Bias the random order `nodes` towards fast ones. A strict order would put false declarations first."""
-        keys = {
-            node: (get_weight(self._links[node]) < MIN_RELAY_WEIGHT, position / get_weight(self._links[node]))
-            for position, node in enumerate(nodes, 1)
-        }
-        return sorted(keys, key=keys.__getitem__)
+        weights = _WEIGHTS[list(map(self._links.__getitem__, nodes))]
+        order = np.lexsort((np.arange(1, len(nodes) + 1) / weights, weights < MIN_RELAY_WEIGHT))
+        return list(map(nodes.__getitem__, order.tolist()))
 
     def _list_input_relays(self, output: int) -> list[int]:
         """Return the public nodes that may forward `output` to its mergers. Public mergers receive it anyway."""
@@ -287,68 +285,7 @@ class TrafficSchedule:
         public_nodes = list(filter(self._is_public, order))[: ROOT_COUNT // 2]  # Every origin can reach them.
         roots = list(dict.fromkeys(public_nodes + order))[:ROOT_COUNT]
         max_count = round(max_child_count * self._plan.relay_factor)
-        return self._build_trees([roots], [order], lambda _: max_count, self._durations, True)[0]
-
-    def _build_trees(
-        self,
-        sources: Sequence[Sequence[int]],
-        receivers: Sequence[list[int]],
-        count_max_children: Callable[[int], int],
-        durations: dict[int, float],
-        has_relays: bool,
-    ) -> list[Tree]:
-        """Build trees that use the uplinks at the same time. `count_max_children` limits a node in all of them."""
-        links = self._links
-        trees = [
-            Tree(nodes, sorted(set(others)), dict.fromkeys(nodes, 0.0), nodes)
-            for nodes, others in zip(sources, receivers, strict=True)
-        ]
-        idle_times: dict[int, float] = {}
-        child_counts: Counter[int] = Counter()
-        # By tree and reachability class: each holder, under a lower bound on the time of its next delivery.
-        heaps: list[dict[int, list[tuple[float, int]]]] = [{} for _ in trees]
-
-        def compute_delivery_time(index: int, holder: int) -> float:
-            start_time = max(idle_times.get(holder, 0.0), trees[index].arrival_times[holder] + FORWARDING_DELAY)
-            return start_time + durations[holder]
-
-        def add_holder(index: int, holder: int) -> None:
-            heap = heaps[index].setdefault(get_reachability(links[holder]), [])
-            heapq.heappush(heap, (compute_delivery_time(index, holder), holder))
-
-        def attach_receiver(index: int, receiver: int) -> bool:
-            reachability, tree = get_reachability(links[receiver]), trees[index]
-            usable = [heap for other, heap in heaps[index].items() if can_connect(reachability, other)]
-            while heap := min(filter(None, usable), key=lambda heap: heap[0], default=None):
-                time, parent = heapq.heappop(heap)
-                if child_counts[parent] >= count_max_children(parent):
-                    continue
-                if time < compute_delivery_time(index, parent):
-                    add_holder(index, parent)
-                    continue
-                tree.parents[receiver] = parent
-                tree.arrival_times[receiver] = idle_times[parent] = time
-                tree.child_counts[parent] += 1
-                child_counts[parent] += 1
-                for holder in (parent, receiver) if has_relays else (parent,):
-                    add_holder(index, holder)
-                return True
-            return False
-
-        for index, nodes in enumerate(sources):
-            for source in nodes:
-                add_holder(index, source)
-        orders = [
-            [(index, node) for node in dict.fromkeys(nodes) if node not in trees[index].arrival_times]
-            for index, nodes in enumerate(receivers)
-        ]
-        pending = list(filter(None, itertools.chain(*itertools.zip_longest(*orders))))
-        for _ in range(2):  # A receiver may be able to connect only to one that comes later.
-            pending = [item for item in pending if not attach_receiver(*item)]
-        end_time = max(idle_times.values(), default=1.0)
-        for index, node in pending:
-            trees[index].arrival_times[node] = end_time
-        return trees
+        return build_trees([roots], [order], self._links, self._durations, dict.fromkeys(order, max_count), True)[0]
 
 
 @functools.lru_cache(maxsize=4)

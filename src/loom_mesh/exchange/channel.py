@@ -16,8 +16,9 @@ import msgspec
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
-from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, Tree
+from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT
 from loom_mesh.chain.state import Era
+from loom_mesh.chain.tree_builder import Tree
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
