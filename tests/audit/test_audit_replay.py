@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from loom_mesh.audit.replay import replay_case
 from loom_mesh.audit.sampled_merge import MergeInput, SampledMerge, read_sketch_leaves
 from loom_mesh.audit.verify import replay_update
-from loom_mesh.chain.audit_cases import is_refuted_by_alarm
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, is_refuted_by_alarm
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.parts import (
@@ -170,7 +170,7 @@ def test_only_the_true_opening_names_sketches(sketches):
 def test_base_of_a_run_is_retained_until_its_audit(create_stored_chain):
     chain = create_stored_chain(era_epochs=6, snapshot_interval_epochs=1, audit_fraction=1.0)
     chain.archive.layout.retained_snapshot_count = 2
-    state = chain.append_epochs(13).tip.state
+    state = chain.append_epochs(12 + SAMPLING_DELAY_EPOCHS).tip.state
     case = next(case for case in state.audits.pending if case.first_epoch == 7 and not case.merge_role)
     assert case.first_epoch - chain.genesis.config.mesh.pipeline_depth in chain.archive.store.list_snapshots()
     later_states = [replace(state, epoch=100, audits=AuditState(cases)) for cases in ((case,), ())]

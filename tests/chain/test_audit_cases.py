@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from loom_mesh.chain.audit_cases import MAX_DRAW_COUNT, MAX_PENDING_CASES, MIN_DEADLINE_EPOCHS
+from loom_mesh.chain.audit_cases import MAX_DRAW_COUNT, MAX_PENDING_CASES, MIN_DEADLINE_EPOCHS, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.records import Verdict
+from tests.chain.test_credit_and_bans import create_receipt
 
 GOSSIP = {"group_count": 2, "max_direct_group_count": 0, "max_hostile_fraction": 0.0}
 MERGE_CASE_EPOCHS = (1 + MAX_DRAW_COUNT) * MIN_DEADLINE_EPOCHS
@@ -13,6 +14,11 @@ MERGE_CASE_EPOCHS = (1 + MAX_DRAW_COUNT) * MIN_DEADLINE_EPOCHS
 
 def create_approval(chain, case, node_id):
     return chain.sign_operation(Verdict(node_id, case.epoch, case.role, None, b""))
+
+
+def append_unsampled_blocks(chain):
+    for _ in range(SAMPLING_DELAY_EPOCHS):
+        chain.append_block()
 
 
 def list_merge_cases(state):
@@ -27,7 +33,7 @@ def find_case(state, case):
 def test_replacement_auditor_has_given_no_verdict_on_the_case(create_chain, is_merge):
     for node_count in range(8, 16):
         chain = create_chain(node_count, **GOSSIP, audit_fraction=1.0, audit_run_epochs=1, era_epochs=1000)
-        chain.append_block()
+        append_unsampled_blocks(chain)
         case = chain.append_block().audits.pending[0]
         if not is_merge:
             chain.append_block(*(create_approval(chain, case, node_id) for node_id in case.auditors))
@@ -45,7 +51,7 @@ def test_replacement_auditor_has_given_no_verdict_on_the_case(create_chain, is_m
 
 def test_every_sampled_merge_is_pending_or_has_raised_an_alarm(create_chain):
     chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
-    chain.append_block()
+    append_unsampled_blocks(chain)
     for sampled_count in range(1, MERGE_CASE_EPOCHS + 20):
         state = chain.append_block()
         assert len(list_merge_cases(state)) == min(sampled_count, MERGE_CASE_EPOCHS)
@@ -56,11 +62,11 @@ def test_three_silent_auditors_of_ten_stop_no_sampling_and_raise_no_alarm(create
     chain = create_chain(10, **GOSSIP, audit_fraction=1.0, audit_run_epochs=50, era_epochs=1000)
     silent_nodes = {*chain.state.assignments[0].era.groups[0][:2], chain.state.assignments[0].era.groups[1][0]}
     pending_counts = []
-    chain.append_block()
+    append_unsampled_blocks(chain)
     for _ in range(200):
         owed = [(case, node_id) for case in chain.state.audits.pending for node_id in case.auditors]
         state = chain.append_block(*(create_approval(chain, *item) for item in owed if item[1] not in silent_nodes))
-        assert list_merge_cases(state)[-1].epoch == state.epoch - 1
+        assert list_merge_cases(state)[-1].epoch == state.epoch - SAMPLING_DELAY_EPOCHS
         pending_counts.append(len(list_merge_cases(state)))
     assert max(pending_counts) > 8 and chain.state.audits.dropped_count == 0
 
@@ -103,11 +109,60 @@ def test_silent_auditors_and_churn_drop_no_merge(create_chain, epoch_seconds):
     assert chain.state.audits.passed_count >= 350 and chain.state.audits.dropped_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="A leader that withholds its block gets the sample of merges drawn again.")
-def test_sample_of_merges_does_not_depend_on_the_view_of_the_next_block(create_chain):
-    chain = create_chain(**GOSSIP, audit_fraction=0.5)
-    for _ in range(16):
-        states = [chain.rules.apply_entry(chain.state, chain.create_entry(view=view)) for view in (0, 1)]
-        first, second = ([(case.epoch, case.role) for case in list_merge_cases(state)] for state in states)
-        assert first == second
+@pytest.mark.parametrize("is_merge", [True, False], ids=["merge", "run"])
+@pytest.mark.parametrize("leader_index", range(3))
+def test_leaders_that_withhold_their_blocks_do_not_hide_forgeries(create_chain, is_merge, leader_index):
+    """Group 0 forges only if a known later leader is hostile, and hostile leaders withhold a block that samples it."""
+    audit_fraction, hostile_nodes = 0.3, range(3)
+    chain = create_chain(**GOSSIP, audit_fraction=audit_fraction, audit_run_epochs=1, era_epochs=1000)
+    forged_epochs, sampled_epochs = set(), set()
+
+    def list_sampled_forgeries(view):
+        pending = chain.rules.apply_entry(chain.state, chain.create_entry(view=view)).audits.pending
+        cases = (case for case in pending if (case.merge_role if is_merge else case.role == 0))
+        return {case.epoch for case in cases} & forged_epochs - sampled_epochs
+
+    for _ in range(600):
+        state, view = chain.state, 0
+        if state.assignments[leader_index].leader in hostile_nodes:
+            forged_epochs.add(state.epoch)
+        while list_sampled_forgeries(view) and state.assignments[0].get_leader(view) in hostile_nodes:
+            view += 1
+        sampled_epochs |= list_sampled_forgeries(view)
+        owed = [(case, node_id) for case in state.audits.pending for node_id in case.auditors]
+        chain.append_block(*(create_approval(chain, *item) for item in owed), view=view)
+    assert len(forged_epochs) >= 50 and len(sampled_epochs) >= 0.55 * audit_fraction * len(forged_epochs)
+
+
+def test_run_finishes_only_once_its_last_task_is_sampled(create_chain):
+    chain = create_chain(**GOSSIP, audit_fraction=1.0, final_epoch=3)
+    sampled = set()
+    while not chain.state.is_finished:
+        periods = (period for period in chain.state.credit_periods if period.claim_epoch == chain.state.epoch)
+        receipts = [create_receipt(chain, period, (1 << len(period.members)) - 1) for period in periods]
+        owed = [(case, node_id) for case in chain.state.audits.pending for node_id in case.auditors]
+        sampled.update((case.epoch, bool(case.merge_role)) for case, _ in owed)
+        approvals = (create_approval(chain, *item) for item in owed)
+        chain.append_block(*receipts, *approvals, is_empty=not chain.state.assignments[0].has_task)
+    assert sampled == {(1, True), (2, True), (3, True), (3, False)}
+
+
+@pytest.mark.parametrize(("leaver_count", "is_abandoned"), [(0, False), (5, False), (6, True), (8, True)])
+def test_merge_without_a_verdict_raises_an_alarm_unless_two_thirds_of_its_group_have_left(
+    create_chain, leaver_count, is_abandoned
+):
+    """A newcomer to the group holds no inputs, so it does not count."""
+    chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
+    chain.append_block(chain.create_join("first"), chain.create_join("second"))
+    keys = {key.public_key: key for key in (*chain.keys, chain.create_key("first"), chain.create_key("second"))}
+    chain.keys = [keys[account.identity.public_key] for account in chain.state.accounts]
+    while not (case := next((case for case in list_merge_cases(chain.state) if len(case.members) == 9), None)):
         chain.append_block()
+    while leavers := set(case.members[:leaver_count]) & set(chain.state.registry):
+        chain.append_block(chain.create_departure(*leavers))
+    while find_case(chain.state, case):
+        chain.append_block()
+    audits = chain.state.audits
+    assert (case.epoch in audits.abandoned_epochs) == is_abandoned
+    assert len(audits.abandoned_epochs) + audits.dropped_count == case.epoch
+    assert bool(audits.abandoned_epochs) == is_abandoned

@@ -1,9 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
+from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.credit import build_receipt_message, get_period_topic
+from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import (
     Equivocation,
     FalseResult,
@@ -11,6 +12,7 @@ from loom_mesh.chain.records import (
     Kind,
     Mismatch,
     Receipt,
+    RemoveKey,
     Statement,
     Topic,
     Verdict,
@@ -18,6 +20,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
+from tests.chain.test_successor import steer_chain
 
 DIGESTS = (bytes(32), bytes(range(32)))
 
@@ -36,8 +39,7 @@ def create_equivocation(chain, topic, digests):
 
 
 def create_mismatch(chain, case):
-    merged = chain.state.find_merged_epoch(case.epoch)
-    return Mismatch(case.epoch, merged.assignment.task_id, merged.commitments[case.group])
+    return Mismatch(case.epoch, DIGESTS[1], chain.create_commitment(case.epoch, case.group))
 
 
 def create_verdicts(chain, case, is_valid):
@@ -56,8 +58,9 @@ def create_forgery(chain, case):
 def chain_with_jury(create_chain):
     """One auditor has called the first pending case invalid."""
     chain = create_chain(audit_fraction=1.0, audit_run_epochs=1)
-    chain.append_block()
-    case = chain.append_block().audits.pending[0]
+    while not chain.append_block().audits.pending:
+        pass
+    case = chain.state.audits.pending[0]
     chain.append_block(create_verdicts(chain, case, is_valid=False)[0])
     return chain
 
@@ -159,6 +162,26 @@ def test_jury_raises_an_alarm_at_its_threshold_and_the_signers_are_banned(chain_
     assert set(chain.append_block(create_forgery(chain, case)).banned) == (set(case.members[:4]))
 
 
+def test_forgery_of_a_removed_key_is_recorded(chain_with_jury):
+    chain, case = chain_with_jury, chain_with_jury.state.audits.pending[0]
+    removal = steer_chain(chain, RemoveKey(chain.state.get_key_hash(case.members[0])))
+    assert chain.append_block(removal, *create_verdicts(chain, case, is_valid=False)).audits.alarms
+    assert chain.state.banned[case.members[0]].offence == "removal"
+    assert chain.append_block(create_forgery(chain, case)).banned[case.members[0]].offence == "forgery"
+
+
+def test_offence_after_a_removal_voids_the_open_credit_once(chain):
+    key_hash = chain.state.get_key_hash(3)
+    for _ in range(30):
+        chain.append_block()
+    chain.append_block(steer_chain(chain, RemoveKey(key_hash)))
+    assert list(iterate_owned_tasks(chain.state, key_hash))
+    evidence = create_equivocation(chain, Topic(Kind.PREPARE, 1), DIGESTS)
+    state = chain.append_block(evidence)
+    assert state.banned[3].offence == "equivocation" and not list(iterate_owned_tasks(state, key_hash))
+    assert not chain.is_accepted(evidence)
+
+
 def test_verdicts_that_name_different_updates_raise_no_alarm(chain_with_jury):
     chain, case = chain_with_jury, chain_with_jury.state.audits.pending[0]
     verdicts = [
@@ -171,7 +194,7 @@ def test_verdicts_that_name_different_updates_raise_no_alarm(chain_with_jury):
 
 def test_audits_cover_every_update_once_in_runs_that_end_with_the_era(create_chain):
     chain = create_chain(audit_fraction=1, audit_run_epochs=4, era_epochs=6)
-    for _ in range(13):
+    for _ in range(12 + SAMPLING_DELAY_EPOCHS):
         state = chain.append_block()
     runs = [(case.first_epoch, case.epoch) for case in state.audits.pending if case.group == 0]
     assert runs == [(1, 4), (5, 6), (7, 10), (11, 12)]

@@ -1,7 +1,7 @@
 import pytest
 
 from loom_mesh.audit import auditor
-from loom_mesh.chain.audit_cases import MAX_PENDING_CASES
+from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -124,7 +124,9 @@ def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monk
 
     monkeypatch.setattr(auditor, "replay_case", fail_in_first_era)
     settings = {"audit_fraction": 1.0, "era_epochs": 6, "group_count": 1}
-    simulation = run_simulation(create_small_config(settings, node_count=4, epoch_count=110, training_seconds=0.2))
+    epoch_count = 109 + SAMPLING_DELAY_EPOCHS
+    config = create_small_config(settings, node_count=4, epoch_count=epoch_count, training_seconds=0.2)
+    simulation = run_simulation(config)
     audits = simulation.monitor.latest_state.audits
     assert audits.dropped_count == 1 and audits.passed_count >= 16
     assert simulation.hosts[0].process.core.get_status().dropped_audit_count == 1

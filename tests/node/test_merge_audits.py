@@ -4,6 +4,7 @@ import pytest
 
 from loom_mesh.audit.merge_input_store import MergeInputStore
 from loom_mesh.chain import audit_cases
+from loom_mesh.cli.status import list_alerts
 from loom_mesh.sync.history import scan
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -95,7 +96,7 @@ def test_churn_raises_no_alarm(max_fan_in):
 
 
 @pytest.mark.slow
-def test_honest_mergers_that_all_leave_before_their_audit_raise_no_alarm(monkeypatch, request):
+def test_honest_mergers_that_all_leave_before_their_audit_raise_no_alarm(monkeypatch):
     monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 10)
     simulation = create_simulation({"final_epoch": 1})
     for host in simulation.hosts:
@@ -109,9 +110,10 @@ def test_honest_mergers_that_all_leave_before_their_audit_raise_no_alarm(monkeyp
         host.has_stalled_audits = False
     assert simulation.run_until(lambda: get_state(simulation).is_finished, 3000)
     assert get_state(simulation).banned == {}
-    reason = "only the merging group holds the inputs, and no departure hands them over"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert get_state(simulation).audits.dropped_count == 0
+    core = next(host.process.core for host in simulation.hosts if host.is_running)
+    assert simulation.run_until(lambda: core.get_status().abandoned_audit_epochs)
+    assert [label for label, text in list_alerts(core.get_status()) if f"epoch {case.epoch} " in text] == ["Audit"]
 
 
 @pytest.mark.slow
@@ -129,7 +131,7 @@ def test_jury_passes_a_merge_whose_auditor_is_silent():
 @pytest.mark.slow
 def test_inputs_survive_a_restart_of_all_nodes():
     simulation = create_simulation({"final_epoch": 10})
-    assert simulation.run_to_epoch(6)
+    assert simulation.run_to_epoch(5 + audit_cases.SAMPLING_DELAY_EPOCHS)
     assert any(case.merge_role for case in get_state(simulation).audits.pending)
     for host in simulation.hosts:
         simulation.stop_process(host)
@@ -141,10 +143,11 @@ def test_inputs_survive_a_restart_of_all_nodes():
 @pytest.mark.slow
 def test_retained_inputs_do_not_accumulate():
     simulation = create_simulation({"audit_fraction": 0.01})
-    assert simulation.run_to_epoch(20)
+    assert simulation.run_to_epoch(30)
     cores = (host.process.core for host in simulation.hosts)
     slot_count = max(len(MergeInputStore(core.outbox, core.archive)._merges) for core in cores)
-    assert 1 <= slot_count <= get_state(simulation).audits.passed_count + 5  # The pipeline and two finalized epochs.
+    max_epoch_count = 4 + audit_cases.SAMPLING_DELAY_EPOCHS  # The pipeline, one late epoch and the unsampled ones.
+    assert 1 <= slot_count <= get_state(simulation).audits.passed_count + max_epoch_count
 
 
 @pytest.mark.slow
@@ -162,11 +165,11 @@ def test_juror_fetches_the_blocks_that_precede_its_registration(monkeypatch):
         return [case for case in get_state(simulation).audits.pending if case.epoch in epochs]
 
     def find_skipped_case():
-        return next((case for case in list_cases(range(newcomer.ledger.first_epoch)) if node_id in case.auditors), None)
+        cases = (case for case in list_cases(range(newcomer.ledger.first_epoch)) if node_id in case.auditors)
+        return next((case for case in cases if newcomer.archive.find_entry(case.epoch) is None), None)
 
     assert simulation.run_until(find_skipped_case)
     case = find_skipped_case()
-    assert newcomer.archive.find_entry(case.epoch) is None
     assert simulation.run_until(lambda: list_cases([case.epoch]) != [case])
     assert list_cases([case.epoch])[0].verdict_authors == (node_id,)
 
@@ -175,7 +178,7 @@ def test_group_that_merges_two_slices_of_the_same_sketches_passes_its_audits():
     """Both merges have the same `input_root`, since a statement covers all slices of a sketch."""
     simulation = Simulation(create_small_config(GOSSIP | {"group_count": 1}, node_count=6))
     assert get_state(simulation).assignments[0].mergers == (0, 0)
-    assert simulation.run_to_epoch(16)
+    assert simulation.run_to_epoch(15 + audit_cases.SAMPLING_DELAY_EPOCHS)
     cases = (case for item in simulation.monitor.chain.values() for case in item.state.audits.pending)
     assert {case.merge_role for case in cases} >= {1, 2}
     assert [case for case in get_state(simulation).audits.pending if case.merge_role and case.epoch <= 8] == []

@@ -73,6 +73,7 @@ class NodeStatus(Struct, frozen=True):
     lacks_history: bool = False  # It has yet to fetch old epochs that it should hold.
     leave_wait_reason: str | None = None  # Why a node that was told to stop is still running.
     dropped_audit_count: int = 0  # Sampled cases that no auditors replayed in time.
+    abandoned_audit_epochs: tuple[int, ...] = ()  # Of the latest sampled merges whose mergers left before a verdict.
     first_listed_epoch: int | None = 1  # `credit_refusals` omits earlier epochs, and all if this is None.
     unknown_credit_epochs: list[int] = []  # A snapshot skipped the states that show whether they earned credit.
     is_leaving: bool = False

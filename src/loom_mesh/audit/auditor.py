@@ -6,7 +6,7 @@ They run at low priority, unless cases queue up or earlier auditors have missed 
 from msgspec.structs import replace
 
 from loom_mesh.audit.replay import replay_case
-from loom_mesh.chain.audit_cases import is_refuted_by_alarm
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, is_refuted_by_alarm
 from loom_mesh.chain.records import Forgery, Mismatch, Operation, Topic, Verdict, list_merged_groups
 from loom_mesh.chain.result_proofs import lacks_commitment
 from loom_mesh.chain.state import AuditCase
@@ -48,7 +48,8 @@ class Auditor:
 
     def _can_be_refuted(self, topic: Topic) -> bool:
         state = self._local.state
-        is_unsampled = not topic.index and topic.epoch >= state.epoch - 1 - self._local.config.audit_run_epochs
+        run_epochs = 0 if topic.index else self._local.config.audit_run_epochs
+        is_unsampled = topic.epoch + run_epochs >= state.epoch - SAMPLING_DELAY_EPOCHS
         return is_unsampled or any(
             (case.merge_role, case.group) == (topic.index, topic.group) and topic.epoch in case.epochs
             for case in (*state.audits.alarms, *state.audits.pending)

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import msgspec
 
 from loom_mesh.audit.sampled_merge import MergeInput
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.parts import Slice, list_input_leaves
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.state import ChainState
@@ -44,7 +45,7 @@ class MergeInputStore:
         self._merges = {
             slot: item
             for slot, item in self._merges.items()
-            if item.epoch >= state.epoch or item.epoch in sampled_epochs
+            if item.epoch > state.epoch - SAMPLING_DELAY_EPOCHS or item.epoch in sampled_epochs
         }
         input_root, proofs = build_merkle_tree(list_input_leaves(inputs))
         chunks = {}

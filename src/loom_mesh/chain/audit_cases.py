@@ -11,7 +11,7 @@ from loom_mesh.chain.candidates import select_candidates
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.records import Forgery, Kind, Mismatch, Verdict, hash_merge_input, hash_statement
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import Assignment, AuditCase, AuditState, ChainState
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, AuditState, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_sketch_start
 
@@ -22,6 +22,8 @@ MAX_DRAW_COUNT = 3
 MIN_DEADLINE_EPOCHS = 32  # In short eras, the delay of a verdict would take much of the time for its replay.
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
 SAMPLING_RESOLUTION = 10**9
+# A leader can withhold its block, which draws the sample again. This one is drawn after the sampled block is final.
+SAMPLING_DELAY_EPOCHS = RECENT_EPOCH_COUNT - 1
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
 
@@ -139,43 +141,55 @@ def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:
     ]
 
 
+def list_unsampled_assignments(state: ChainState) -> list[Assignment]:
+    """Return those of the finalized epochs that a later block samples."""
+    return [merged.assignment for merged in state.recent[-SAMPLING_DELAY_EPOCHS:]]
+
+
 def list_audit_base_epochs(state: ChainState, config: MeshConfig) -> list[int]:
     """Return the first base of each pending case, and the oldest base of the runs that can still be sampled."""
-    assignments = (*(merged.assignment for merged in state.recent[-1:]), *state.assignments)
+    assignments = (*list_unsampled_assignments(state), *state.assignments)
     unsampled_runs = filter(None, (_list_runs(item, config) for item in assignments if config.audit_fraction))
     cases = [case for case in state.audits.pending if not case.merge_role]
     cases += (min(runs, key=find_replay_start) for runs in unsampled_runs)
     return sorted({max(0, find_replay_start(case) - config.pipeline_depth) for case in cases})
 
 
-def _sample_runs(state: ChainState, config: MeshConfig) -> list[AuditCase]:
-    """Sample the runs that ended with the previous block, which was final before this beacon value was published."""
-    assignment, following = state.find_assignment(state.epoch - 1), state.recent[-1].assignment
-    if assignment is None:
-        return []
+def _sample_runs(assignment: Assignment, following: Assignment, beacon: bytes, config: MeshConfig) -> list[AuditCase]:
+    """Sample the runs that have ended with the epoch of `assignment`."""
     cases, epoch, limit = [], assignment.epoch, config.audit_fraction * SAMPLING_RESOLUTION
     for run in _list_runs(assignment, config):
         group, first_epoch, start_epoch = run.group, run.first_epoch, run.residual_start_epoch
         is_continued = following.has_task and following.residual_start_epochs[group : group + 1] == (start_epoch,)
         has_ended = epoch + 1 - first_epoch == config.audit_run_epochs or not is_continued
-        if has_ended and draw_integer(SAMPLING_RESOLUTION, "audit", state.beacon, group) < limit:
+        if has_ended and draw_integer(SAMPLING_RESOLUTION, "audit", beacon, group) < limit:
             cases.append(replace(run, members=assignment.groups[group]))
     return cases
 
 
-def _sample_merges(state: ChainState, config: MeshConfig) -> list[AuditCase]:
-    """Sample at most one merge of the previous block."""
-    merged = state.find_merged_epoch(state.epoch - 1)
-    if (
-        merged is None
-        or not (merged.assignment.mergers and merged.assignment.has_task)
-        or draw_integer(SAMPLING_RESOLUTION, "merge audit", state.beacon) >= config.audit_fraction * SAMPLING_RESOLUTION
-    ):
+def _sample_merges(assignment: Assignment, beacon: bytes, config: MeshConfig) -> list[AuditCase]:
+    """Sample at most one merge of the epoch of `assignment`."""
+    is_sampled = draw_integer(SAMPLING_RESOLUTION, "merge audit", beacon) < config.audit_fraction * SAMPLING_RESOLUTION
+    if not (is_sampled and assignment.mergers and assignment.has_task):
         return []
-    assignment, epoch = merged.assignment, merged.assignment.epoch
-    merge = draw_integer(len(assignment.mergers), "audited merge", state.beacon)
-    group, role = assignment.mergers[merge], assignment.era.group_count + merge
-    return [AuditCase(epoch, epoch, group, epoch, assignment.groups[group], merge_role=role)]
+    epoch, era, merge = assignment.epoch, assignment.era, draw_integer(len(assignment.mergers), "audited merge", beacon)
+    group = assignment.mergers[merge]
+    case = AuditCase(epoch, epoch, group, epoch, assignment.groups[group])
+    return [replace(case, merge_role=era.group_count + merge, merger_count=len(era.groups[group]))]
+
+
+def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
+    if len(state.recent) <= SAMPLING_DELAY_EPOCHS:
+        return []
+    assignment, following, *_ = (merged.assignment for merged in state.recent[-1 - SAMPLING_DELAY_EPOCHS :])
+    beacon = state.beacon
+    return [*_sample_merges(assignment, beacon, config), *_sample_runs(assignment, following, beacon, config)]
+
+
+def _is_abandoned(case: AuditCase, state: ChainState) -> bool:
+    """Return whether so few mergers remain that none need be honest. Its captors cannot make the others leave."""
+    remaining = _select_running_nodes(state).intersection(case.members[: case.merger_count])
+    return bool(case.merge_role) and 3 * len(remaining) <= case.merger_count
 
 
 def _awaits_merge_verdicts(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
@@ -190,7 +204,8 @@ def _exceeds_run_limit(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
 def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
     pending: list[AuditCase] = []
     alarms, passed_count, dropped_count = state.audits.alarms, state.audits.passed_count, state.audits.dropped_count
-    for case in (*state.audits.pending, *_sample_merges(state, config), *_sample_runs(state, config)):
+    abandoned_epochs = state.audits.abandoned_epochs
+    for case in (*state.audits.pending, *_sample_cases(state, config)):
         confirmed = _list_confirmed_mismatches(case)
         if case.mismatches and not case.is_jury:
             pending.append(_draw_auditors(case, state, config, is_jury=True))
@@ -201,6 +216,8 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
             pending.append(_continue_case(case, state, config))
+        elif case.draw_count >= MAX_DRAW_COUNT and _is_abandoned(case, state):
+            abandoned_epochs = (*abandoned_epochs, case.epoch)[-MAX_PENDING_CASES:]
         elif case.draw_count >= MAX_DRAW_COUNT or _exceeds_run_limit(case, pending):
             dropped_count += 1
         elif _awaits_merge_verdicts(case, pending):
@@ -208,4 +225,4 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
         else:  # Only a jury tells withheld inputs from silent auditors. Each new pair could be hostile and approve.
             is_jury = case.is_jury or bool(case.merge_role and case.draw_count)
             pending.append(_draw_auditors(case, state, config, is_jury))
-    return AuditState(tuple(pending), alarms, passed_count, dropped_count)
+    return AuditState(tuple(pending), alarms, passed_count, dropped_count, abandoned_epochs)

@@ -184,7 +184,7 @@ def visit_rows(state: ChainState) -> ChainState:
 def void_tasks_of_offenders(parent: ChainState, state: ChainState) -> ChainState:
     """Delete the tasks of the keys that `state` newly bans for an offence, which an expired account does not record."""
     for node_id, ban in state.banned.items():
-        if node_id not in parent.banned and not state.is_creditable(ban, 0):
+        if parent.banned.get(node_id) != ban and not state.is_creditable(ban, 0):
             key_hash = state.get_key_hash(node_id)
             state = replace_rows(state, (remove_owned_tasks(row, key_hash, 2**31) for row in state.open_tasks))
     return state

@@ -200,7 +200,7 @@ class StateEditor:
     def _apply_equivocation(self, evidence: Equivocation) -> bool:
         return (
             evidence.topic.kind in (Kind.PROPOSE, Kind.PREPARE, Kind.COMMIT)
-            and evidence.node_id not in self._registry.banned
+            and self._registry.can_ban(evidence.node_id, "equivocation")
             and evidence.digests[0] != evidence.digests[1]
             and all(
                 self._verifier.verify_vote([evidence.node_id], evidence.topic, digest, signature)
@@ -215,7 +215,7 @@ class StateEditor:
         return (
             assignment is not None
             and topic.index == 0
-            and evidence.node_id not in self._registry.banned
+            and self._registry.can_ban(evidence.node_id, "false_result")
             and evidence.digest != evidence.attestation.digest
             and self._verifier.verify_vote(
                 [evidence.node_id], topic, evidence.digest + assignment.task_id, evidence.signature

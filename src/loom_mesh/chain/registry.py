@@ -157,8 +157,13 @@ class RegistryEditor:
     def copy_credit(self, state: ChainState) -> ChainState:
         return replace(state, credits=tuple(self._credits), expired_accounts=self._expired_accounts)
 
+    def can_ban(self, node_id: int, offence: Offence) -> bool:
+        """The first proved offence replaces a removal."""
+        ban = self.banned.get(node_id)
+        return ban is None or ban.offence == "removal" != offence
+
     def ban_nodes(self, node_ids: Iterable[int], offence: Offence) -> bool:
-        bans = {node_id: Ban(offence, self._state.epoch + 1) for node_id in node_ids if node_id not in self.banned}
+        bans = {node_id: Ban(offence, self._state.epoch + 1) for node_id in node_ids if self.can_ban(node_id, offence)}
         self.banned |= bans
         return bool(bans)
 

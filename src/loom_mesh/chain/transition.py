@@ -12,7 +12,7 @@ from loom_mesh.chain.assignment import (
     list_failed_leaders,
     record_omissions,
 )
-from loom_mesh.chain.audit_cases import advance_audits
+from loom_mesh.chain.audit_cases import advance_audits, list_unsampled_assignments
 from loom_mesh.chain.beacon import build_beacon_message, derive_initial_beacon
 from loom_mesh.chain.candidates import advance_candidates
 from loom_mesh.chain.checkpoints import compute_weights_root
@@ -232,8 +232,8 @@ class ChainRules:
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
         )
         state = replace(state, audits=advance_audits(state, mesh), tree_seeds=advance_tree_seeds(state))
-        # The block after the last task samples the last audits.
-        awaits_audits = state.audits.pending or (merged.assignment.has_task and state.merged_token_count)
+        has_unsampled_task = any(assignment.has_task for assignment in list_unsampled_assignments(state))
+        awaits_audits = state.audits.pending or (has_unsampled_task and state.merged_token_count)
         is_complete = has_ended and not awaits_audits and all(is_settled(period, block.epoch) for period in periods)
         state = replace(state, is_finished=is_complete or state.upgrade is not None)
         return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)

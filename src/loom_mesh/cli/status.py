@@ -66,9 +66,11 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
 
 def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
     dropped_text = f"{status.dropped_audit_count} sampled audits were never replayed; check the run with `loom verify`"
+    abandoned_text = "a sampled merge of epoch {} is unaudited, since its group has left; `loom verify` checks it"
     return [
         *[("AUDIT ALARM", dropped_text)] * (status.dropped_audit_count > 0),
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
+        *(("Audit", abandoned_text.format(epoch)) for epoch in status.abandoned_audit_epochs),
         *(("Warning", warning) for warning in (*status.network.warnings, *status.source_warnings)),
         *(("ALARM", text) for text in status.training.alarms.values()),
         *([("Data", f"{status.data_error}; {DATA_ADVICE}")] if status.data_error else []),

@@ -129,6 +129,7 @@ class StatusReporter:
             is_window_extended=state.is_finished or self._transport.budget.is_extended(),
             pending_audit_count=len(state.audits.pending),
             dropped_audit_count=state.audits.dropped_count,
+            abandoned_audit_epochs=state.audits.abandoned_epochs,
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,
             epoch_seconds=local.timing.epoch_seconds,
