@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api import http_client
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.http_client import ApiError, stream_response
@@ -144,6 +145,51 @@ def test_lying_source_is_named_and_another_is_used(stored_chain, start_api, open
     assert (status.finalized_hash, status.is_caught_up) == (stored_chain.tip.state.block_hash.hex(), True)
     assert [warning[:8] for warning in status.source_warnings] == ["source 1"]
     assert "127.0.0.1" not in status.source_warnings[0]
+
+
+@pytest.fixture
+def slow_routes(monkeypatch, clock):
+    """By a source's URL and a part of a route, the seconds of its response and whether its bytes are false."""
+    routes, send_request = {}, http_client._send_request
+    monkeypatch.setattr(http_client, "time", clock)
+
+    def send_slow_request(url, path, *limits):
+        duration_seconds, is_false = next(
+            (routes[key] for key in routes if key[0] == url and key[1] in path), (0, False)
+        )
+        data = b"".join(send_request(url, path, *limits))
+        for index in range(100):
+            clock.now += duration_seconds / 100
+            chunk = data[index * len(data) // 100 : (index + 1) * len(data) // 100]
+            yield b"\xff" * len(chunk) if is_false else chunk
+
+    monkeypatch.setattr(http_client, "_send_request", send_slow_request)
+    return routes
+
+
+@pytest.mark.parametrize("route", ["/state", "/weights"])
+@pytest.mark.parametrize("honest_epochs", [0, 10])
+def test_slow_false_responses_do_not_keep_an_observer_stale(
+    stored_chain, start_api, open_observer, clock, slow_routes, route, honest_epochs
+):
+    *liar_urls, honest_url = urls = [start_api(stored_chain) for _ in range(3)]
+    epoch_seconds = stored_chain.genesis.plan.nominal_epoch_seconds
+    slow_routes.update({(url, route): (100 * epoch_seconds, True) for url in liar_urls})
+    slow_routes[honest_url, route] = honest_epochs * epoch_seconds, False
+    follower = open_observer(stored_chain, *urls)
+    while follower.tip.state.epoch < 6 and clock.now < 100 * epoch_seconds:
+        run_steps(follower, clock)
+    assert follower.tip.state.epoch == 6 and clock.now < (10 + 7 * honest_epochs) * epoch_seconds
+    assert list(follower._replica._download_directory.glob("*.partial")) == []
+
+
+def test_slow_false_response_does_not_block_an_old_epoch(stored_chain, start_api, open_observer, clock, slow_routes):
+    follower = open_observer(stored_chain, liar_url := start_api(stored_chain), start_api(stored_chain))
+    run_steps(follower, clock)
+    epoch_seconds = stored_chain.genesis.plan.nominal_epoch_seconds
+    slow_routes[liar_url, "/parts"] = 100 * epoch_seconds, True
+    assert follower.fetch_epoch(2, needs_delta=True) and follower.advance_history()
+    assert has_delta(follower, stored_chain, 2) and clock.now < 5 * epoch_seconds
 
 
 def test_vanished_and_halted_sources_are_reported_as_stale(stored_chain, start_api, open_observer, clock, monkeypatch):

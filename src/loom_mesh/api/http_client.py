@@ -4,9 +4,11 @@ import contextlib
 import functools
 import http.client
 import logging
+import math
 import threading
 import time
 from collections.abc import Iterator
+from contextvars import ContextVar
 from typing import TypeVar
 from urllib.parse import quote, urlsplit
 
@@ -39,11 +41,26 @@ class NodeBusyError(ApiError):
     """The node has too many requests, is catching up, or is still restoring the requested data."""
 
 
+class DeadlineError(ApiError):
+    """The time of `limit_request_time` has passed."""
+
+
+_DEADLINE = ContextVar("deadline", default=math.inf)
 _ERROR_TYPES: dict[int, type[ApiError]] = {
     http.HTTPStatus.NOT_FOUND: MissingDataError,
     http.HTTPStatus.SERVICE_UNAVAILABLE: MissingDataError,
     http.HTTPStatus.TOO_MANY_REQUESTS: NodeBusyError,
 }
+
+
+@contextlib.contextmanager
+def limit_request_time(seconds: float) -> Iterator[None]:
+    """End this thread's responses at their first bytes after `seconds` from now."""
+    token = _DEADLINE.set(time.monotonic() + seconds)
+    try:
+        yield
+    finally:
+        _DEADLINE.reset(token)
 
 
 def stream_response(
@@ -56,7 +73,10 @@ def stream_response(
     deadline, warning_time = time.monotonic() + timeout_seconds, time.monotonic() + _WARNING_INTERVAL_SECONDS
     while True:
         try:
-            yield from _send_request(url, path, max_bytes, timeout_seconds, min_bytes_per_second)
+            for chunk in _send_request(url, path, max_bytes, timeout_seconds, min_bytes_per_second):
+                if time.monotonic() > _DEADLINE.get():
+                    raise DeadlineError(f"GET {redact_url(url)}{path} has exceeded the time for this source")
+                yield chunk
             return
         except NodeBusyError as error:
             if time.monotonic() + _RETRY_INTERVAL_SECONDS > deadline:

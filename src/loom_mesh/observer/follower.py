@@ -13,11 +13,13 @@ from collections.abc import Sequence
 
 from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.http_client import ApiError
+from loom_mesh.api.remote_node import REBUILD_BYTES_PER_SECOND
 from loom_mesh.api.status import STALL_EPOCH_COUNT, NodeStatus, Phase
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataError
+from loom_mesh.observer.download_timeout import DownloadTimeout
 from loom_mesh.observer.replica import Replica
 from loom_mesh.observer.sources import MAX_BACKOFF_SECONDS, Source
 
@@ -45,6 +47,7 @@ class Follower:
         self._requested_epochs: dict[tuple[int, bool], None] = {}  # With `needs_delta`, in the order of arrival.
         self._failure_times: dict[int, float] = {}  # By old epoch.
         self._history_epoch = 0 if keeps_history else None  # All earlier epochs are stored.
+        self._tip_timeout, self._history_timeout = DownloadTimeout(len(sources)), DownloadTimeout(len(sources))
 
     @property
     def tip(self) -> Tip:
@@ -75,8 +78,9 @@ class Follower:
         if (source := self._select_source()) is None:
             return False
         try:
-            with source.record_errors():
-                has_advanced = replica.advance_chain(source)
+            with source.record_errors(), self._tip_timeout.limit_download(source, self._get_download_seconds()):
+                if has_advanced := replica.advance_chain(source):
+                    self._tip_timeout.record_progress()
                 self._record_step(source, tip, has_advanced)
                 return has_advanced
         except (OSError, DataError) as error:  # The disk or the training data.
@@ -141,6 +145,7 @@ class Follower:
             pending_audit_count=len(state.audits.pending),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             dropped_audit_count=state.audits.dropped_count,
+            abandoned_audit_epochs=state.audits.abandoned_epochs,
             has_task=state.assignments[0].has_task,
             epoch_seconds=self._estimate_epoch_seconds(),
             lacks_history=self._history_epoch is not None and self._history_epoch < state.epoch - MAX_LIVE_LAG_EPOCHS,
@@ -152,11 +157,18 @@ class Follower:
     def _select_source(self) -> Source | None:
         now, min_epoch = time.monotonic(), max(self._replica.state.epoch, self._replica.get_trusted_epoch())
         is_stale = now > self._progress_time + self._get_stale_seconds()
-        return max(
-            (source for source in self._sources if source.claimed_epoch >= min_epoch),
-            key=lambda source: (is_stale or now > source.demotion_end_time, source.claimed_epoch, not source.error),
-            default=None,
-        )
+        tip_epoch = self.tip.state.epoch if self._replica.has_weights else -1
+
+        def rank_source(source: Source) -> tuple[bool, float, int, bool]:
+            """A demoted source precedes one with nothing new only if the data is stale."""
+            demotion_seconds = max(0, source.demotion_end_time - now)
+            is_preferred = source.claimed_epoch > tip_epoch if is_stale else not demotion_seconds
+            return is_preferred, -demotion_seconds, source.claimed_epoch, not source.error
+
+        return max((item for item in self._sources if item.claimed_epoch >= min_epoch), key=rank_source, default=None)
+
+    def _get_download_seconds(self) -> float:
+        return self._get_stale_seconds() + self._sources[0].header.checkpoint_bytes / REBUILD_BYTES_PER_SECOND
 
     def _record_step(self, source: Source, previous_tip: Tip, has_advanced: bool) -> None:
         now, epoch = time.monotonic(), self.tip.state.epoch
@@ -179,7 +191,9 @@ class Follower:
         """A failure starts no backoff of the source, since a client could then stop the tip."""
         for source in sorted(self._sources, key=lambda item: -item.claimed_epoch):
             try:
-                self._replica.fetch_old_epoch(source, epoch, needs_delta)
+                with self._history_timeout.limit_download(source, self._get_download_seconds()):
+                    self._replica.fetch_old_epoch(source, epoch, needs_delta)
+                self._history_timeout.record_progress()
                 return True
             except (ApiError, ChainError, OSError) as error:
                 logger.warning("cannot fetch epoch %d from %s: %s", epoch, source.name, error)

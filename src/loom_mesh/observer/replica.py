@@ -149,8 +149,12 @@ class Replica:
             self._delete_old_deltas()
 
     def _download_tip(self, source: Source, state: ChainState, file_name: str) -> Tip:
-        weights_root, path = self.archive.read_weights_root(state.epoch), self._download_directory / file_name
+        """Each source resumes its own file, so that false bytes of one do not fail the download from another."""
+        path = self._download_directory / f"{file_name}-{source.name.replace(' ', '-')}"
+        weights_root = self.archive.read_weights_root(state.epoch)
         tip = Tip(state, source.archive.download_checkpoint(self._learner, state.epoch, weights_root, path))
+        for partial_path in self._download_directory.glob(f"{file_name}*.partial"):
+            partial_path.unlink()
         (self.archive.write_snapshot if state.epoch else self.archive.replace_snapshot)(self._learner, tip)
         return tip
 

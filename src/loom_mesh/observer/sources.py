@@ -38,7 +38,7 @@ class _Claim(Struct, frozen=True):
 class Source:
     def __init__(self, url: str, name: str, rules: ChainRules, header: RunHeader) -> None:
         """The public status has `name`, and only the log has `url`."""
-        self.name, self._url, self._header = name, url.rstrip("/"), header
+        self.name, self._url, self.header = name, url.rstrip("/"), header
         self.node = RemoteNode(url, DEFAULT_TIMEOUT_SECONDS)
         self.archive = RemoteArchive(rules, header, self.node)
         self.claimed_epoch = -1  # Unverified. It is -1 after a failure.
@@ -60,7 +60,7 @@ class Source:
                 self.record_success()
 
     def _fetch_claim(self) -> None:
-        claim, run_id = fetch_json(self._url, "/v1/status", _Claim, POLL_TIMEOUT_SECONDS), self._header.run_id.hex()
+        claim, run_id = fetch_json(self._url, "/v1/status", _Claim, POLL_TIMEOUT_SECONDS), self.header.run_id.hex()
         if claim.run_id == run_id:
             self.node.url, self.successor_id = self._url, None
             self._record_claim(claim.finalized_epoch, claim.is_caught_up)
