@@ -130,7 +130,7 @@ def test_weights_root_needs_a_commit_certificate_of_the_founders(ended_chain, cl
             verify_successor_start(ChainRules(derived), data)
 
 
-def prepare_takeover(chain, node_id):
+def prepare_takeover(chain, node_id, peer_addresses=()):
     """Leave the directory of a node that has never missed a vote as its old release does."""
     directory = chain.directory
     chain.archive.store.close()
@@ -139,7 +139,7 @@ def prepare_takeover(chain, node_id):
         create_initial_log(store)
         first_start._write_origin(directory, store.directory, first_start._INITIAL_LOG)
     release = Release("loom", "9.1", 4)
-    write_release_file(directory.active_release_path, ActiveRelease(release, chain.genesis.seed, ()))
+    write_release_file(directory.active_release_path, ActiveRelease(release, chain.genesis.seed, peer_addresses))
 
 
 def has_log_after_upgrade(directory):

@@ -9,12 +9,19 @@ from msgspec.structs import replace
 
 from loom_mesh.audit.ledger import load_verified_tip
 from loom_mesh.chain.records import Upgrade
+from loom_mesh.cli.migration import upgrade
 from loom_mesh.node import upgrade_records, upgrade_watcher
 from loom_mesh.node.releases import Release
 from loom_mesh.node.upgrade_records import RecordKind, UpgradeRecords, UpgradeRecordServer
 from loom_mesh.node.upgrade_watcher import UpgradeWatcher
 from loom_mesh.node.vote_store import LOG_KEY, VoteLog, VoteStore
-from tests.cli.test_upgraded_genesis import NAMES, create_presence, create_steering
+from tests.cli.test_upgraded_genesis import (
+    NAMES,
+    create_presence,
+    create_steering,
+    has_log_after_upgrade,
+    prepare_takeover,
+)
 
 LAST_EPOCH = 7
 
@@ -88,6 +95,22 @@ def test_corrupt_block_is_refused_until_the_successor_has_started(peer, create_s
     assert not asyncio.run(watcher._try_hand_over())
     records.write_record(RecordKind.START, b"verified by the next release")
     assert asyncio.run(watcher._try_hand_over()) and chain.archive.read_latest_epoch() == 2
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_founder_keeps_its_vote_after_a_false_start_record(peer, create_stored_chain, monkeypatch, is_rolled_back):
+    """The old release cannot verify that record, so the new one downloads the missed blocks."""
+    chain, records = create_ready_chain(create_stored_chain, 2), UpgradeRecords(peer.directory, peer.genesis.run_id)
+    block = records.get_path("block-2").read_bytes()
+    records.get_path("block-2").unlink()
+    records.write_record(RecordKind.START, b"false")
+    assert asyncio.run(create_watcher(chain)[0]._try_hand_over())
+    records.write_record("block-2", block)
+    prepare_takeover(chain, 0, peer_addresses=(("127.0.0.1", 1),))
+    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 4)
+    monkeypatch.setattr(upgrade, "time", Mock(sleep=lambda _: pytest.fail("the node waits for the successor's start")))
+    monkeypatch.setattr(VoteStore, "lacks_signature", lambda _, topic: is_rolled_back and topic.epoch == 4)
+    assert has_log_after_upgrade(chain.directory) != is_rolled_back
 
 
 @pytest.mark.parametrize("is_finished", [False, True])

@@ -13,20 +13,19 @@ from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.api.status import STALL_EPOCH_COUNT
 from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.records import Upgrade, list_part_digests
-from loom_mesh.chain.state import ChainState
 from loom_mesh.migration.upgrade import (
     BlockRecord,
     LastBlock,
     OutdatedLedgerError,
     SuccessorStart,
     encode_run_end,
-    verify_block_record,
     verify_run_end,
 )
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.missed_blocks import download_missed_blocks, store_missed_blocks
 from loom_mesh.node.releases import ActiveRelease, Release, probe_release, read_staged_release, write_release_file
 from loom_mesh.node.upgrade_records import BLOCK_KINDS, MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
 
@@ -164,29 +163,14 @@ class UpgradeWatcher:
                 self._records.write_record(kind, msgspec.msgpack.encode(BlockRecord(entry, parts)))
 
     async def _try_complete_store(self, last: LastBlock) -> bool:
-        """Until the successor has a block, it may need the vote of a node that lacks the last blocks or deltas."""
-        core, genesis, addresses = self._core, self._rules.genesis, self._list_peer_addresses()
-        state, records = core.tip.state, self._records
-        missing_count = last.state.epoch - state.epoch
-        blocks: list[tuple[ChainState, BlockRecord, ChainState]] = []
-        for kind in reversed(BLOCK_KINDS[:missing_count] if 0 < missing_count <= len(BLOCK_KINDS) else ()):
-            verify_block = functools.partial(verify_block_record, self._rules, state)
-            record = await asyncio.to_thread(records.read_record, kind, verify_block)
-            if (record := record or await records.download_record(kind, addresses, genesis, verify_block)) is None:
-                # Only the next release can verify that record.
-                if not await records.download_record(RecordKind.START, addresses, genesis, bytes):
-                    return False
-                blocks.clear()
-                break
-            parent, state = state, self._rules.apply_entry(state, record.entry)
-            blocks.append((parent, record, state))
-        # Each certificate can reveal a rolled-back log, which must be discarded before the store has the last weights.
-        for parent, record, _ in blocks:
-            core.services.votes.inspect_entry(parent, record.entry)
-        core.services.votes.inspect_entry(last.parent, last.entry)
-        for parent, record, state in blocks:
-            values, blobs = core.archive.encode_entry(parent, record.entry, state)
-            core.services.writer.write_values(values, [*blobs, *record.parts])
+        core, records, addresses = self._core, self._records, self._list_peer_addresses()
+        blocks = await download_missed_blocks(records, self._rules, core.tip.state, last, addresses)
+        # Only the next release can verify that record. If it is false, that release downloads the blocks.
+        if blocks is None and not await records.download_record(
+            RecordKind.START, addresses, self._rules.genesis, bytes
+        ):
+            return False
+        store_missed_blocks(core.archive, core.services.writer, core.services.votes, last, blocks or ())
         await self._wait_for_writes()
         return True
 

@@ -6,18 +6,21 @@ import contextlib
 import functools
 import itertools
 import logging
+import secrets
 import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.checkpoints import compute_weights_root
-from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.migration.follow import load_inherited_weights, store_lowest_loss
 from loom_mesh.cli.migration.switch import commit_successor
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.errors import ChainError
 from loom_mesh.migration.upgrade import (
+    LastBlock,
     derive_upgraded_genesis,
     set_weights_root,
     verify_run_end,
@@ -28,8 +31,13 @@ from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import resolve_address
 from loom_mesh.node.data_directory import DataDirectory, publish_file
 from loom_mesh.node.identity import find_genesis_member, read_genesis
+from loom_mesh.node.missed_blocks import download_missed_blocks, store_missed_blocks
 from loom_mesh.node.releases import read_active_release
-from loom_mesh.node.upgrade_records import MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
+from loom_mesh.node.store_writer import StoreWriter
+from loom_mesh.node.upgrade_records import BLOCK_RECORD_COUNT, MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
+from loom_mesh.node.vote_store import VoteStore
+from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.disk import CorruptStoreError
 from loom_mesh.stored_runs.interface import ReplayOptions
 
 logger = logging.getLogger(__name__)
@@ -59,15 +67,25 @@ def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse
     location = arguments.training_data or read_data_locations(directory)
     options = ReplayOptions(location, arguments.device, arguments.threads, directory.mirror_cache_path)
     learner = create_learner(successor.config, location, options.device, options.thread_count, options.cache_directory)
+    addresses = list(active.peer_addresses)
+    for _, address in arguments.peer:
+        with contextlib.suppress(OSError):
+            addresses.append(resolve_address(address))
+    verify_start = functools.partial(verify_successor_start, ChainRules(successor))
     checkpoint, lowest_loss = load_inherited_weights(directory, successor, learner, options)
+    started = None if checkpoint else records.read_record(RecordKind.START, verify_start)
+    attempts = itertools.count()
+    while not (checkpoint or started):
+        with publish_file(directory.pause_reason_path, _WAIT_REASON.encode()):
+            if attempt := next(attempts):
+                logger.log(logging.WARNING if attempt == 1 else logging.DEBUG, "%s", _WAIT_REASON)
+                time.sleep(Backoff().compute_delay(1.0, attempt, MAX_RETRY_SECONDS))
+            started = asyncio.run(records.download_record(RecordKind.START, addresses, successor, verify_start))
+            if not started and _try_complete_store(directory, key, rules, last, addresses):
+                checkpoint, lowest_loss = load_inherited_weights(directory, successor, learner, options)
     if checkpoint:
         successor = set_weights_root(successor, compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes))
-    else:
-        addresses = list(active.peer_addresses)
-        for _, address in arguments.peer:
-            with contextlib.suppress(OSError):
-                addresses.append(resolve_address(address))
-        successor = _wait_for_start(directory, records, successor, addresses)
+    successor = started or successor
     # A node without the weights has missed certificates that could reveal a rolled-back log.
     may_create_log = checkpoint is not None and find_genesis_member(successor, key) is not None
     has_log = commit_successor(directory, successor, learner, checkpoint, may_create_log)
@@ -76,15 +94,32 @@ def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse
     logger.info("upgraded to protocol %d; this node %s", PROTOCOL_VERSION, role)
 
 
-def _wait_for_start(
-    directory: DataDirectory, records: UpgradeRecords, successor: Genesis, addresses: list[Address]
-) -> Genesis:
-    verify_start = functools.partial(verify_successor_start, ChainRules(successor))
-    genesis, attempts = records.read_record(RecordKind.START, verify_start), itertools.count()
-    with publish_file(directory.pause_reason_path, _WAIT_REASON.encode()):
-        while genesis is None:
-            if attempt := next(attempts):
-                logger.log(logging.WARNING if attempt == 1 else logging.DEBUG, "%s", _WAIT_REASON)
-                time.sleep(Backoff().compute_delay(1.0, attempt, MAX_RETRY_SECONDS))
-            genesis = asyncio.run(records.download_record(RecordKind.START, addresses, successor, verify_start))
-    return genesis
+class _BlockingWriter(StoreWriter):
+    """For a process without an event loop."""
+
+    def __init__(self, archive: Archive) -> None:
+        self._archive = archive
+
+    def write_values(
+        self, values: Mapping[str, object], blobs: Iterable[bytes] = (), on_synced: Callable[[], object] | None = None
+    ) -> None:
+        self._archive.write_values(values, blobs)
+        if on_synced:
+            on_synced()
+
+
+def _try_complete_store(
+    directory: DataDirectory, key: NodeKey, rules: ChainRules, last: LastBlock, addresses: Sequence[Address]
+) -> bool:
+    """A false record of the successor's start ends the earlier release's download. Return whether blocks were added."""
+    with contextlib.suppress(ChainError, CorruptStoreError), directory.open_store() as store:
+        archive, records = Archive(rules, store), UpgradeRecords(directory, rules.genesis.run_id)
+        epochs = range(max(1, last.state.epoch + 1 - BLOCK_RECORD_COUNT), last.state.epoch + 1)
+        for epoch, entry in zip(epochs, map(archive.find_entry, epochs), strict=True):
+            if entry is None or archive.list_missing_parts(entry):
+                state, writer = archive.read_state(epoch - 1), _BlockingWriter(archive)
+                if blocks := asyncio.run(download_missed_blocks(records, rules, state, last, addresses)):
+                    votes = VoteStore(archive, key.transport_key, writer, secrets.token_bytes)
+                    store_missed_blocks(archive, writer, votes, last, blocks)
+                return bool(blocks)
+    return False
