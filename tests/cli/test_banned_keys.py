@@ -1,5 +1,6 @@
 """What the commands and a peer say about a key that steering has removed."""
 
+import argparse
 import shutil
 from pathlib import Path
 from unittest.mock import Mock
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.records import RemoveKey, Steering, hash_public_key
 from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.cli import doctor
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.steer import SteeringFile
 from loom_mesh.crypto.hashing import hash_values
@@ -51,6 +53,16 @@ def test_doctor_reports_a_ban_that_the_store_records(run_loom, chain, index):
         item for item in run_loom("doctor --device numpy --data-directory ada").stdout.splitlines() if "admi" in item
     )
     assert ("FAIL" in line and "is banned" in line) if index == 3 else "admits this key" in line
+
+
+@pytest.mark.parametrize(("has_account", "expected_level"), [(True, "ok"), (False, "FAIL")])
+def test_doctor_asks_peers_for_a_ban_that_the_store_lacks(chain, monkeypatch, has_account, expected_level):
+    create_key_file(Path("ada/node.key"), hash_values("stored chain", 2))
+    monkeypatch.setattr(doctor, "query_invitation", lambda *_: InvitationReport(False, has_account, False))
+    doctor.add_arguments(parser := argparse.ArgumentParser())
+    checks = doctor.Doctor(parser.parse_args(["--data-directory", "ada"])).iterate_checks()
+    findings = [check() for name, check in checks if name in ("key", "version", "admission")]
+    assert findings[-1].level == expected_level
 
 
 @pytest.mark.parametrize("index", [2, 3])

@@ -119,6 +119,8 @@ def test_plan_shows_the_run_bound_and_the_groups_of_other_hostile_bounds(run_loo
     ("command", "expected"),
     [
         ("keygen --data-directory ada", "already exists"),
+        ("keygen --advertise 255.255.255.255:7470", "peers cannot send to '255.255.255.255:7470'"),
+        ("keygen --advertise 0.1.2.3:7470", "peers cannot send to '0.1.2.3:7470'"),
         ("keygen --advertise 0.0.0.0:7470", "peers cannot send to '0.0.0.0:7470'"),
         ("keygen --name " + "n" * 33, "length <= 32"),
         ("init run.toml ada/member.json", "genesis.json already exists"),

@@ -13,7 +13,7 @@ import pytest
 
 from loom_mesh.cli import node
 from loom_mesh.cli.files import read_json
-from loom_mesh.cli.main import expand_wildcards
+from loom_mesh.cli.main import EXIT_INTERRUPTED, expand_wildcards
 from loom_mesh.cli.node_files import PeerList, RunFiles, store_run_files
 from loom_mesh.cli.status import list_refusal_ranges
 from loom_mesh.exact import machine_limits
@@ -65,6 +65,26 @@ signal.signal(signal.SIGHUP, signal.{disposition.name})
 asyncio.run(close_terminal())
 """
     assert subprocess.check_output([sys.executable, "-c", program]) == expected
+
+
+@requires_linux
+@pytest.mark.parametrize("name", ["SIGHUP", "SIGINT", "SIGTERM"])
+def test_signal_during_an_import_that_discards_its_exception_is_no_failure(name):
+    """`PyCapsule_Import`, which extension modules call, replaces any exception with an ImportError."""
+    program = f"""
+import contextlib, signal, sys
+from loom_mesh.cli import main, node
+def import_extension(*arguments):
+    with contextlib.suppress(KeyboardInterrupt):
+        signal.raise_signal(signal.{name})
+    raise ImportError("PyCapsule_Import could not import module")
+node._run_node = import_extension
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
+signal.signal(signal.SIGINT, signal.default_int_handler)
+sys.exit(main.main(["node"]))
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, check=False)
+    assert (result.returncode, result.stderr) == (EXIT_INTERRUPTED, b"")
 
 
 def test_genesis_that_is_already_stored_is_not_rewritten(create_stored_chain):

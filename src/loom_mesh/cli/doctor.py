@@ -168,9 +168,15 @@ class Doctor:
         check_admission(files, key)
         if (state := read_stored_state(files.genesis, self._directory)).is_banned_key(key.public_key):
             return Finding("FAIL", "this key is banned; ask the run's operator")
-        if not (ticket := files.ticket) or state.epoch or read_known_mesh(self._directory):
+        ticket = files.ticket
+        invitation, admission = (ticket.invitation, ticket.admission) if ticket else (None, b"")
+        query = InvitationQuery(invitation, key.public_key, key.transport_key, admission)
+        if not ticket or state.epoch or read_known_mesh(self._directory):
+            report = query_invitation(files.genesis, self._list_polled_peers(files), query)
+            if report and not (report.has_account or report.is_admitted):  # The node may have stopped before that.
+                return Finding("FAIL", "peers say that this key is banned or not admitted; ask the run's operator")
             return Finding("ok", f"the {'ticket' if ticket else 'genesis'} admits this key")
-        invitation, name = ticket.invitation, "invitation" if ticket.invitation else "ticket"
+        name = "invitation" if invitation else "ticket"
         identity = Identity(key.public_key, key.transport_key, "")
         expiry_epoch = compute_expiry_epoch(files.genesis, identity, invitation) if invitation else 0
         text = f"the invitation is valid until epoch {expiry_epoch}" if invitation else "the ticket is valid"
@@ -178,7 +184,6 @@ class Doctor:
         epochs = poll_peers(files.genesis, list(dict.fromkeys(peers))[:MAX_POLLED_PEER_COUNT])
         if invitation and not epochs:
             return Finding("warn", f"{text}, but no peer has reported the current epoch")
-        query = InvitationQuery(invitation, key.public_key, key.transport_key, ticket.admission)
         report = query_invitation(files.genesis, [peer for peer in peers if peer.transport_key in epochs], query)
         if report and report.has_account:
             return Finding("ok", f"this key has already joined, and needs no {name}")

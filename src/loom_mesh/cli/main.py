@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from loom_mesh import PROTOCOL_VERSION, __version__
 from loom_mesh.cli.formatting import describe_error
+from loom_mesh.cli.interruptions import interrupt_on_signal, interrupt_unless_ignored, is_interruption
 
 # Each command is the module `loom_mesh.cli.<name>`, with `add_arguments` and `run_command`. Only one is imported.
 COMMANDS = {
@@ -68,20 +69,13 @@ def create_parser(selected_command: str | None) -> argparse.ArgumentParser:
 
 
 def main(argv: Sequence[str] | None = None) -> int:
-    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        return _dispatch_command(sys.argv[1:] if argv is None else argv)
+        with interrupt_on_signal(signal.SIGTERM), interrupt_unless_ignored("SIGINT"):
+            return _dispatch_command(sys.argv[1:] if argv is None else argv)
     except (KeyboardInterrupt, Exception) as error:
         if not is_interruption(error):
             raise
         return EXIT_INTERRUPTED
-    finally:
-        signal.signal(signal.SIGTERM, previous_handler)
-
-
-def is_interruption(error: BaseException | None) -> bool:
-    """Numba's dispatcher wraps a KeyboardInterrupt in a SystemError, and some imports wrap it too."""
-    return error is not None and (isinstance(error, KeyboardInterrupt) or is_interruption(error.__context__))
 
 
 def expand_wildcards(argv: Sequence[str]) -> list[str]:

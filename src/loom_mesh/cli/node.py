@@ -15,12 +15,13 @@ from logging.handlers import QueueHandler, QueueListener
 
 from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus, describe_loss
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
+from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
+from loom_mesh.cli.interruptions import interrupt_unless_ignored, is_interruption
 from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
-from loom_mesh.cli.main import is_interruption
 from loom_mesh.cli.node_files import (
     add_node_options,
+    add_process_options,
     check_admission,
     create_node_options,
     list_bootstrap_peers,
@@ -48,7 +49,6 @@ from loom_mesh.node.first_start import transfer_generated_log
 from loom_mesh.node.key_file import read_key_file
 from loom_mesh.node.options import DEFAULT_API_ADDRESS, NodeOptions
 from loom_mesh.node.participation import DepartureReserves, Participation, compute_departure_reserves, parse_hour_ranges
-from loom_mesh.node.stop_signals import interrupt_on_hangup
 from loom_mesh.storage.interface import StorageError
 
 logger = logging.getLogger(__name__)
@@ -121,7 +121,10 @@ def log_in_background(level: int) -> Iterator[None]:
 def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
     while not (executable := find_later_executable(directory)):
-        with log_in_background(logging.DEBUG if arguments.verbose else logging.INFO), interrupt_on_hangup():
+        with (
+            log_in_background(logging.DEBUG if arguments.verbose else logging.INFO),
+            interrupt_unless_ignored("SIGHUP", ignores_repeats=True),  # One closed terminal can send it twice.
+        ):
             if arguments.observe:
                 with _accept_interruption():
                     observe_run(arguments, directory, ProgressLog(b"").log_status)
@@ -163,19 +166,9 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
                 f"{directory.path} holds no run yet; pass --ticket FILE or --genesis FILE, or --invitation LINE"
             )
         check_admission(files, key)
-        options = dataclasses.replace(
-            create_node_options(arguments, directory, key),
-            bootstrap_peers=list_bootstrap_peers(files, arguments.peer),
-            api_address=arguments.api,
-            uplink_bits_per_second=arguments.uplink,
-            keeps_history=arguments.keep_history,
-            cpu_share=arguments.cpu_share,
-            thread_count=arguments.threads,
-            device=arguments.device,
-            loss_interval_epochs=arguments.loss_interval,
-            data_location=arguments.training_data or read_data_locations(directory),
-            weights_location=arguments.weights_from,
-        )
+        peers = list_bootstrap_peers(files, arguments.peer)
+        options = dataclasses.replace(create_node_options(arguments, directory, key), bootstrap_peers=peers)
+        options = add_process_options(options, arguments)
         transfer_generated_log(directory, files.genesis)
         store_run_files(files, directory)
         if arguments.advertise:

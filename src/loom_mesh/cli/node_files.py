@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import dataclasses
 import re
 from collections.abc import Mapping
 from pathlib import Path
@@ -14,13 +15,14 @@ from msgspec.structs import replace
 from loom_mesh.chain.admission import Ticket, build_admission_message
 from loom_mesh.chain.genesis import Genesis, Member, is_valid_address
 from loom_mesh.chain.records import Digest, Identity, NodeAddress
+from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.files import Value, read_json, write_json
 from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, add_genesis_options, is_earlier_version, read_named_genesis
 from loom_mesh.cli.options import add_data_directory_option, parse_count, parse_path, parse_socket_address
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.data.urls import redact_url
 from loom_mesh.network.address_book import list_recorded_public_addresses
-from loom_mesh.network.addresses import AddressPolicy
+from loom_mesh.network.addresses import AddressPolicy, Scope, get_scope
 from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import format_address, parse_address, resolve_address
 from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
@@ -88,7 +90,7 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
 
 def parse_advertised_address(text: str) -> Address:
     address = parse_socket_address(text)
-    if not is_valid_address(address) or address[1] == 0:
+    if get_scope(address[0]) is Scope.INVALID or address[1] == 0:
         raise argparse.ArgumentTypeError(f"peers cannot send to {text!r}; expected a unicast host and a port above 0")
     return address
 
@@ -115,6 +117,22 @@ def create_node_options(arguments: argparse.Namespace, directory: DataDirectory,
         listen_address=arguments.listen,
         advertised_address=arguments.advertise or (member.address if member and not arguments.outbound_only else None),
         outbound_only=arguments.outbound_only,
+    )
+
+
+def add_process_options(options: NodeOptions, arguments: argparse.Namespace) -> NodeOptions:
+    """Return `options` with the arguments of `loom node` that concern neither the identity nor the addresses."""
+    return dataclasses.replace(
+        options,
+        api_address=arguments.api,
+        uplink_bits_per_second=arguments.uplink,
+        keeps_history=arguments.keep_history,
+        cpu_share=arguments.cpu_share,
+        thread_count=arguments.threads,
+        device=arguments.device,
+        loss_interval_epochs=arguments.loss_interval,
+        data_location=arguments.training_data or read_data_locations(DataDirectory(options.data_directory)),
+        weights_location=arguments.weights_from,
     )
 
 

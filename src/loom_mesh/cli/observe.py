@@ -7,9 +7,10 @@ from collections.abc import Callable
 from loom_mesh.api.http_client import ApiError
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.cli.data_locations import read_data_locations, store_data_locations
+from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import escape_text
+from loom_mesh.cli.node_files import add_process_options
 from loom_mesh.cli.options import add_checkpoint_option
 from loom_mesh.filesystem.directories import create_directory
 from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url
@@ -46,15 +47,7 @@ def observe_run(
             write_json(directory.genesis_path, genesis)
         if arguments.training_data:
             store_data_locations(directory, arguments.training_data)
-        options = NodeOptions(
-            directory.path,
-            api_address=arguments.api,
-            keeps_history=arguments.keep_history,
-            thread_count=arguments.threads,
-            device=arguments.device,
-            loss_interval_epochs=arguments.loss_interval,
-            data_location=arguments.training_data or read_data_locations(directory),
-        )
+        options = add_process_options(NodeOptions(directory.path), arguments)
         logger.info("observing run %s, id %s", escape_text(genesis.config.name), genesis.run_id.hex())
         logger.info("loading the data and the chain, and running the self-test")
         run_observer(genesis, arguments.observe, arguments.trusted_checkpoint, options, inspect_status)

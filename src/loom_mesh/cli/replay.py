@@ -2,6 +2,9 @@
 
 import argparse
 
+from loom_mesh.audit.live_reader import LiveReader
+from loom_mesh.audit.verify import find_merging_epoch
+from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_index
 from loom_mesh.cli.sources import (
@@ -28,6 +31,13 @@ def run_command(arguments: argparse.Namespace) -> int:
             epoch = next((item for item in range(epoch, 0, -1) if reader.read_entry(item).part_digests), epoch)
         worker_count = select_replay_workers(reader, arguments, 1)
         options = create_replay_options(arguments, worker_count)
-        replayed = reader.replay_update(epoch, group, options, worker_count, create_progress_bar)
-    print_fields([("Update", f"epoch {epoch}, group {group} replays bit-exactly"), ("Commitment", replayed.hex())])
+        merging_epoch = epoch
+        if isinstance(reader, LiveReader) and group not in list_merged_groups(
+            reader.archive.read_entry(epoch).manifest
+        ):
+            merging_epoch = find_merging_epoch(reader.archive, epoch, group)
+        replayed = reader.replay_update(merging_epoch, group, options, worker_count, create_progress_bar)
+    omission = f" was omitted; its residual passes into epoch {merging_epoch}, which" * (merging_epoch != epoch)
+    text = f"epoch {epoch}, group {group}{omission} replays bit-exactly"
+    print_fields([("Update", text), ("Commitment", replayed.hex())])
     return 0

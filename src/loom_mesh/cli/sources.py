@@ -2,7 +2,9 @@
 
 import argparse
 import contextlib
+import math
 import sys
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -11,6 +13,7 @@ from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.run_readers import create_run_reader, get_genesis_type, verify_block_hash
 from loom_mesh.cli.downloaded_run import DownloadedStore, open_downloaded_run
 from loom_mesh.cli.files import read_json
+from loom_mesh.cli.formatting import format_duration, print_warning
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.resources import count_workers
 from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
@@ -18,11 +21,12 @@ from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import is_local_store
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
-from loom_mesh.storage.disk import CorruptStoreError
+from loom_mesh.storage.disk import DATABASE_NAME, CorruptStoreError, DiskStore
 from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.stored_runs.interface import RemoteSource, ReplayOptions, RunReader, TrustedCheckpoint
 
 MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
+IDLE_STORE_SECONDS = 1800.0
 
 
 @contextlib.contextmanager
@@ -257,4 +261,23 @@ def select_epoch(reader: RunReader, epoch: int | None, allows_lag: bool = False)
         print(f"loom: warning: {cause}, whose state is used", file=sys.stderr)
     if epoch is not None and epoch > finalized_epoch:
         raise ValueError(f"{epoch=} is after the source's {finalized_epoch=}")
+    if epoch is None:
+        _warn_of_idle_store(reader, finalized_epoch)
     return finalized_epoch if epoch is None else epoch
+
+
+def _warn_of_idle_store(reader: RunReader, epoch: int) -> None:
+    """Blocks carry no time, so only the files show that the directory's node has stopped or is cut off."""
+    if not (isinstance(reader, LiveReader) and isinstance(reader.source, DiskStore)):
+        return
+    write_times = []
+    for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal"):
+        with contextlib.suppress(OSError):
+            if (status := (reader.source.directory / name).stat()).st_size:  # A reader can create an empty log.
+                write_times.append(status.st_mtime)
+    idle_seconds = time.time() - max(write_times, default=math.inf)
+    if idle_seconds > IDLE_STORE_SECONDS:
+        with contextlib.suppress(ChainError):  # The command reports it.
+            if not reader.read_state(epoch).is_finished:
+                age = format_duration(idle_seconds)
+                print_warning(f"the directory has not changed for {age}, so the run may have epochs after {epoch}")

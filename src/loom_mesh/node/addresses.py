@@ -6,6 +6,7 @@ import ipaddress
 from collections.abc import Callable
 
 from loom_mesh.chain.genesis import is_valid_address
+from loom_mesh.network.addresses import Scope, get_scope
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import UdpSocket, format_address, resolve_address
@@ -39,7 +40,7 @@ def select_advertised_address(
         return None
     if options.advertised_address is not None:
         address = resolve_address(options.advertised_address)
-        if not is_valid_address(address) or not 0 < address[1] < 65_536:
+        if get_scope(address[0]) is Scope.INVALID or not 0 < address[1] < 65_536:
             raise ValueError(f"advertised_address={format_address(address)} must be a unicast address with a port")
         return address
     if genesis_address is not None:

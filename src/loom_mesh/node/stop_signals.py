@@ -12,20 +12,6 @@ _CTRL_CLOSE_EVENT = 2  # Logoff and shutdown have higher numbers; Ctrl-C and Ctr
 
 
 @contextlib.contextmanager
-def interrupt_on_hangup() -> Iterator[None]:
-    """Raise KeyboardInterrupt for the first SIGHUP outside `handle_stop_signals`, and ignore later ones."""
-
-    def handle_hangup(number: int, _: object) -> None:
-        signal.signal(number, signal.SIG_IGN)
-        raise KeyboardInterrupt
-
-    with contextlib.ExitStack() as cleanup:
-        if sys.platform != "win32" and signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
-            cleanup.callback(signal.signal, signal.SIGHUP, signal.signal(signal.SIGHUP, handle_hangup))
-        yield
-
-
-@contextlib.contextmanager
 def handle_stop_signals(on_signal: Callable[[], None], on_hangup: Callable[[], None] | None = None) -> Iterator[None]:
     """Unlike `loop.add_signal_handler`, this works on Windows, where it takes effect at the loop's next wake-up.
 
