@@ -68,7 +68,7 @@ def test_other_group_takes_over_a_merge_that_keeps_failing(start_mesh):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("can_train", [False, True])
-def test_merge_does_not_alternate_between_failed_groups(request, start_mesh, can_train):
+def test_merge_does_not_alternate_between_failed_groups(start_mesh, can_train):
     def is_dropped(assignment, receiver, message):
         if isinstance(message, ResultVote):
             return not can_train and 0 < message.role < 4
@@ -77,10 +77,6 @@ def test_merge_does_not_alternate_between_failed_groups(request, start_mesh, can
 
     simulation = start_mesh(is_dropped, max_hostile_fraction=0.1)
     masks = list_contributor_masks(simulation, 20)
-    if can_train:
-        assert len(masks) == 2 and min(mask.bit_count() for mask in masks) >= 3  # The merge has moved to group 0.
-        reason = "a slice keeps lacking one group; see journal/bugs/slice-keeps-lacking-a-group.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert masks == [0b1111 if can_train else 1] * 2
 
 

@@ -140,13 +140,16 @@ class Deadlines:
             is_replaced = latest.mergers[merge] != assignment.mergers[merge]
             miss_count = state.merger_miss_counts.get(merge, 0)
             return is_replaced or (assignment.epoch == state.epoch + 1 and miss_count >= min_count)
+        start_epoch = assignment.residual_start_epochs[role]
+        is_reset_pending = latest.residual_start_epochs[role] > start_epoch
+        # One slice carries the commitment, so a block that lacks it may have merged the group in other slices.
+        if not (role in state.omitting_leaders or latest.residual_start_epochs[role] > state.epoch - min_count):
+            return False
         if assignment.task_seconds and self._is_omitted_lately(role, 2 if min_count == 1 else RECENT_EPOCH_COUNT):
             return True
         min_count = 2 if assignment.task_seconds else min_count  # The wait for a sized task is short.
-        start_epoch = assignment.residual_start_epochs[role]
         epochs = range(start_epoch, assignment.epoch + 1)  # A later era may have fewer groups.
         blocks = [item.commitments for item in state.recent[-min_count:] if item.assignment.epoch in epochs]
-        is_reset_pending = latest.residual_start_epochs[role] > start_epoch
         return sum(not block[role] and (is_reset_pending or any(block)) for block in blocks) == min_count
 
     def _is_omitted_lately(self, group: int, block_count: int) -> bool:
