@@ -19,6 +19,7 @@ from collections import Counter, defaultdict
 import msgspec
 
 from benchmarks.epoch_time import create_config, get_quantile
+from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
 from loom_mesh.chain.byte_table import VOTE_BYTES, ByteTable
 from loom_mesh.chain.records import COMMITMENT_BYTES, Block, BlockContent, list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
@@ -32,7 +33,6 @@ from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.trainer import MAX_UNCONDITIONAL_BACKLOG
 from loom_mesh.overlay.effects import CancelMessages, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
 from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.overlay.ranking import rank_nodes
 from loom_mesh.overlay.timing import Timing, count_phase_hops
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
@@ -126,7 +126,9 @@ class ModelledNode:
         account = get_part_account(message.key, self.state.epoch) if is_part else TrafficAccount.FINALITY
         for item in effect.receivers:
             receiver = model.nodes[item] if isinstance(item, int) else model.nodes_by_key[item.transport_key]
-            is_skipped = receiver is self or (is_part and self.is_throttled(receiver.host.settings.key.transport_key, account))
+            is_skipped = receiver is self or (
+                is_part and self.is_throttled(receiver.host.settings.key.transport_key, account)
+            )
             if not is_skipped and (effect.is_charged or self.budget.try_spend(effect.account, byte_count)):
                 self.queue_bytes(byte_count, effect.priority, effect.tag, receiver, message)
 
@@ -197,7 +199,9 @@ class ModelledNode:
             self.call_later(0.2, functools.partial(self._finish_task, epoch, group))
             return
         if epoch > self.state.epoch and (assignment := self.state.get_assignment(epoch)).has_task:
-            slices = [bytes([epoch, group]).ljust(assignment.settings.sketch_slice_bytes)] * assignment.settings.slice_count
+            slices = [
+                bytes([epoch, group]).ljust(assignment.settings.sketch_slice_bytes)
+            ] * assignment.settings.slice_count
             self.exchange.submit_sketch(epoch, group, slices, bytes(COMMITMENT_BYTES))
         self._is_training = False
         self.start_task()
@@ -207,7 +211,11 @@ class ExchangeModel:
     def __init__(self, config, phase_seconds, crashed_share):
         self.mesh = mesh = Mesh(config, 0)
         self.plan, self.clock, self.learner = mesh.genesis.plan, ProcessClock(mesh.scheduler), HashLearner(0)
-        self.random, self.sequence, self.states = random.Random(config.seed), itertools.count(), [mesh.rules.create_initial_state()]
+        self.random, self.sequence, self.states = (
+            random.Random(config.seed),
+            itertools.count(),
+            [mesh.rules.create_initial_state()],
+        )
         self._phase_seconds, self.hop_seconds = phase_seconds, phase_seconds / count_phase_hops(config.node_count)
         self.epoch_seconds = max(2 * phase_seconds, self.states[0].assignments[0].task_seconds)
         self._crash_probability = config.scenario.churn.rate_per_hour * self.epoch_seconds / 3600
@@ -227,8 +235,10 @@ class ExchangeModel:
 
     def _assign_roles(self, state):
         self.aggregators = get_aggregators(state, self.plan.uplink_bytes_per_second)
-        ranking = rank_nodes(self.nodes[0].create_local())
-        self.consensus_children = self.operation_children = [round(ranking.count_children(node)) for node in state.registry]
+        trees = create_broadcast_trees(state, self.plan.uplink_bytes_per_second)
+        self.consensus_children, self.operation_children = (
+            [trees.count_children(node, stream) for node in state.registry] for stream in Stream
+        )
 
     def run_merge(self, job):
         key = tuple(item and item.entry for item in job.args[2])
@@ -260,9 +270,21 @@ class ExchangeModel:
             node.call_later(self._phase_seconds + offset, functools.partial(node.handle_lock, epoch))
             node.call_later(2 * self._phase_seconds + offset, functools.partial(node.handle_block, state))
 
+    def describe_edges(self):
+        pairs = (
+            (parent, route.tree.parents.get(node.node_id))
+            for node in self.nodes
+            for parent, route in node.exchange._channel.list_parents()
+            if is_output_stream(route.key.stream) and not node.is_crashed
+        )
+        return f"parents that are not the scheduled ones: {statistics.fmean(first != second for first, second in pairs):.0%}"
+
     def describe_epoch(self, epoch):
         """Times are in seconds before the quorum's votes. Those of attestations are the median and the last role's."""
-        assignment, end_time = self.states[epoch].recent[-1].assignment, self.block_times[epoch] - 2 * self._phase_seconds
+        assignment, end_time = (
+            self.states[epoch].recent[-1].assignment,
+            self.block_times[epoch] - 2 * self._phase_seconds,
+        )
 
         def format_times(times, *shares):
             return "/".join(f"{get_quantile(times, share) - end_time:.1f}" for share in shares)
@@ -271,7 +293,9 @@ class ExchangeModel:
         for stage in range(assignment.era.exchange.topology.round_count + 1):
             events = self.events[f"attested{stage}", epoch]
             groups = ([events[node] for node in members if node in events] for members in assignment.era.groups)
-            cells.append(f"attested{stage} {format_times([statistics.median(item) for item in groups if item], 0.5, 1)}")
+            cells.append(
+                f"attested{stage} {format_times([statistics.median(item) for item in groups if item], 0.5, 1)}"
+            )
         manifest, windows = self.manifests[epoch], self.windows[epoch - 1]
         return (
             f"{epoch:3} period {self.block_times[epoch] - self.block_times[epoch - 1]:4.1f} {' '.join(cells)} "
@@ -303,9 +327,12 @@ def main():
         if epoch == options.first_epoch - 1:
             model.sent_bytes.clear()
     epoch_count = options.epochs + 1 - options.first_epoch
+    print(model.describe_edges())
     print({name: count // epoch_count // len(model.nodes) for name, count in model.sent_bytes.most_common()})
     seconds = model.block_times[options.epochs] - model.block_times[options.first_epoch - 1]
-    token_count = model.states[options.epochs].merged_token_count - model.states[options.first_epoch - 1].merged_token_count
+    token_count = (
+        model.states[options.epochs].merged_token_count - model.states[options.first_epoch - 1].merged_token_count
+    )
     print(f"RESULT mean={seconds / epoch_count:.1f} tokens/s={token_count / seconds:.0f}")
 
 

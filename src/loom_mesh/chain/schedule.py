@@ -18,6 +18,7 @@ from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.links import get_reachability, get_weight
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Era
+from loom_mesh.chain.task_sizes import count_pacing_members
 from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree, build_trees
 
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
@@ -185,8 +186,12 @@ class TrafficSchedule:
         return {node for index, node in enumerate(self._links) if mask >> index & 1}
 
     def _list_sources(self, role: int) -> Sequence[int]:
+        """The members that get a merge's inputs last would delay their subtrees."""
         members = self._list_members(role)
-        return members if self._topology.get_stage(role) else [node for node in members if node not in self._slow_nodes]
+        if not self._topology.get_stage(role):
+            return [node for node in members if node not in self._slow_nodes]
+        count = count_pacing_members(self._era.threshold, len(members))
+        return members if self._plan.relay_factor > 1 else self._order_receivers(members)[:count]
 
     def _map_max_children(self, stage: int, nodes: Iterable[int]) -> dict[int, int]:
         """The limit is computed once for all nodes of a group that have the same class and pace."""

@@ -42,10 +42,16 @@ STATE_CHUNK_BYTES = 4096
 MAX_ASSIGNMENT_COUNT = 2 * RECENT_EPOCH_COUNT  # In an encoded state. Each can expand to a copy of the registry.
 MAX_UNMATCHED_FOUNDER_COUNT = 8
 MAX_POLLED_FOUNDER_COUNT = 48  # A task on checkpoint 0 needs polls of a third of the founders, each with a handshake.
+FOUNDERS_PER_IDLE_BASE, MAX_IDLE_BASE_COUNT = 100, 5
 
 _PROFILE_TABLES = ProfileTableCache()
 
 Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
+
+
+def count_idle_bases(node_count: int) -> int:
+    """Return the first checkpoint on which tasks start. Until then, the paths of the exchange open gradually."""
+    return (node_count > MAX_POLLED_FOUNDER_COUNT) + min(node_count // FOUNDERS_PER_IDLE_BASE, MAX_IDLE_BASE_COUNT)
 
 
 class Account(Record, frozen=True):
@@ -170,7 +176,7 @@ class Assignment(Record, frozen=True, dict=True):
         controls = self.controls
         if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
             return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
-        if self.base_epoch == 0 and len(self.registry) > MAX_POLLED_FOUNDER_COUNT:
+        if self.base_epoch < count_idle_bases(len(self.registry)):
             return False
         is_suspended = self.era.is_provisional or controls.is_paused or self.base_epoch < controls.adoption_epoch
         return not is_suspended and not 0 < controls.final_epoch < self.training_epoch

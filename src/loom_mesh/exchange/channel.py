@@ -37,6 +37,7 @@ MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent 
 MIN_WAIT_TASKS = 1.5  # For a group that still trains.
 PENDING_QUERY_COUNT = 2  # A holder keeps a query until it has the chunk.
 OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long ones.
+EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -59,7 +60,8 @@ def is_output_stream(stream: int) -> bool:
 
 
 def get_part_account(key: ChunkKey, tip_epoch: int) -> TrafficAccount:
-    return TrafficAccount.BLOCK_DATA if key.index <= tip_epoch + 1 else TrafficAccount.EXCHANGE
+    """Return the account of the credit. A window expects the parts of the next two blocks."""
+    return TrafficAccount.BLOCK_DATA if key.index <= tip_epoch + DELTAS_PER_WINDOW else TrafficAccount.EXCHANGE
 
 
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
@@ -92,7 +94,7 @@ class Channel:
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
-        self.server.get_push_account = self._get_account
+        self.server.get_push_account, self.server.is_push_refused = self._get_account, self._is_push_refused
         self.resolver.is_preferred_source = self._is_preferred_source
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
@@ -101,7 +103,8 @@ class Channel:
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
         self.deadline_factor = 1.0
         self.repair_bytes = 0
-        self.max_usual_bytes = 0  # Beyond this total of sent bytes, failed views get more room.
+        self._window_start_bytes = 0  # Of `server.sent_data_bytes`.
+        self._max_upload_bytes = 0  # Of a usual window. Beyond them, failed views get more room.
         self.count_missing_bytes: Callable[[], int] = lambda: 0  # Of the parts that may arrive in this window.
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
@@ -145,6 +148,16 @@ class Channel:
     def has_room(self, byte_count: int) -> bool:
         window_bytes = self._transport.budget.count_window_bytes() + byte_count
         return window_bytes <= self.local.plan.optional_traffic_bytes
+
+    def is_overdue(self) -> bool:
+        return self._transport.budget.has_failed_view
+
+    def has_subscribers(self, route: Route) -> bool:
+        return bool(self.server.list_subscribers(route.key.stream, route.key.index))
+
+    def start_window(self, max_upload_bytes: int) -> None:
+        self._window_start_bytes, self._max_upload_bytes = self.server.sent_data_bytes, max_upload_bytes
+        self.server.start_window()
 
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
         self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes)
@@ -351,7 +364,29 @@ class Channel:
         """Parts can use up their account. Attestations, which have few holders, must still pass."""
         if is_attestation_stream(key.stream):
             return TrafficAccount.CONSENSUS
-        return get_part_account(key, self.local.state.epoch)
+        return TrafficAccount.BLOCK_DATA if self._is_funded(key) else TrafficAccount.EXCHANGE
+
+    def _is_push_refused(self, node_id: int, key: ChunkKey) -> bool:
+        account = get_part_account(key, self.local.state.epoch)
+        return is_output_stream(key.stream) and self._transport.is_throttled(
+            self._get_peer(node_id).transport_key, account
+        )
+
+    def _is_funded(self, key: ChunkKey) -> bool:
+        """A window pays for its usual uploads, whatever their epochs. Deferring them would only fill the next one."""
+        if key.index <= self.local.state.epoch + 1:
+            return True
+        byte_count = self.server.sent_data_bytes - self._window_start_bytes + self._count_unsent_bytes(key.index)
+        return byte_count < EARLY_UPLOAD_FACTOR * self._max_upload_bytes and not self.is_overdue()
+
+    def _count_unsent_bytes(self, end_epoch: int) -> int:
+        """Return the bytes of the epochs before `end_epoch` that this node has yet to push."""
+        return sum(
+            route.max_bytes * len(self.server.list_subscribers(stream, epoch))
+            for epoch in range(self.local.state.epoch + 1, end_epoch)
+            for stream, route in self._routes.items()
+            if ChunkKey(stream, epoch) not in self._chunks
+        )
 
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch."""
@@ -374,15 +409,13 @@ class Channel:
         """Return what an upload of `key` leaves for the next block. The budget keeps room for the usual downloads."""
         if not is_output_stream(key.stream):
             return 0
-        next_epoch = self.local.state.epoch + 1
         byte_count = sum(size for other, size in self._repaired_bytes.items() if other not in self._chunks)
-        if key.index <= next_epoch:
-            return byte_count + self.repair_bytes * (self.server.sent_data_bytes >= self.max_usual_bytes)
-        unsent_bytes = sum(
-            route.max_bytes * len(self.server.list_subscribers(stream, next_epoch))
-            for stream, route in self._routes.items()
-            if ChunkKey(stream, next_epoch) not in self._chunks
-        )
+        if key.index <= self.local.state.epoch + 1:
+            is_usual = self.server.sent_data_bytes - self._window_start_bytes < self._max_upload_bytes
+            return byte_count + self.repair_bytes * (not is_usual)
+        unsent_bytes = self._count_unsent_bytes(key.index)
+        if self._is_funded(key):
+            return byte_count + unsent_bytes
         # A slow epoch receives more parts than a usual one, and each comes from another peer, whose credit stands.
         queued_bytes = self._transport.get_queued_bytes(Priority.BACKGROUND)
         if not self.has_room(queued_bytes + unsent_bytes + self.count_missing_bytes()):

@@ -1,8 +1,9 @@
 """The holder's side of the chunk transfer. Requests get the link capacity and the bytes that leases leave."""
 
+import contextlib
 import itertools
 from collections import Counter, deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from typing import Generic, TypeVar
 
 from loom_mesh.network.budget import TrafficAccount
@@ -28,6 +29,7 @@ MIN_CREDIT_WAIT_SECONDS = 0.1
 OFFERS_PER_CHUNK = 3  # For queries that precede the chunk. More would draw requests that must be refused.
 
 PeerId = TypeVar("PeerId", bound=Hashable)
+_Push = tuple[tuple[bool, float], PeerId, ChunkKey]  # It starts with its rank.
 
 
 def estimate_wire_bytes(data_bytes: int) -> int:
@@ -52,12 +54,14 @@ class ChunkServer(Generic[PeerId]):
         """
         self._outbox, self._transport, self._timers = outbox, transport, Timers(outbox)
         self.get_push_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
+        self.is_push_refused: Callable[[PeerId, ChunkKey], bool] = lambda peer, key: False  # For lack of credit.
         self.estimate_size: Callable[[PeerId, ChunkKey], int | None] = self._read_size  # None: not available.
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
         self._count_reserved_bytes = count_reserved_bytes
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._leases: dict[int, dict[PeerId, tuple[float, list[int]]]] = {}  # By stream: each peer's rank and indices.
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
+        self._batch: list[_Push[PeerId]] | None = None
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
         self.min_queue_bytes = MIN_QUEUE_BYTES
@@ -99,11 +103,25 @@ class ChunkServer(Generic[PeerId]):
             if (current := {peer: lease for peer, lease in leases.items() if lease[1] and lease[1][-1] >= first_index})
         }
 
+    @contextlib.contextmanager
+    def batch_pushes(self) -> Iterator[list[_Push[PeerId]]]:
+        """The chunks that are published within this context leave in the order of their subscribers' ranks."""
+        if self._batch is not None:
+            yield self._batch
+            return
+        batch = self._batch = []
+        try:
+            yield batch
+        finally:
+            self._batch = None
+        self._push_chunks([(peer, key) for _, peer, key in sorted(batch, key=lambda item: item[0])])
+
     def publish_chunk(self, key: ChunkKey, holder: PeerId | None = None, first: PeerId | None = None) -> None:
         """Push the new chunk `key`. The peer `holder` has it already, and `first` needs it most."""
-        leases = sorted(self._leases.get(key.stream, {}).items(), key=lambda item: (item[0] != first, item[1][0]))
-        subscribers = [peer for peer, (_, indices) in leases if key.index in indices and peer != holder]
-        self._push_chunks([(peer, key) for peer in subscribers])
+        leases = self._leases.get(key.stream, {}).items()
+        subscribers = {peer: rank for peer, (rank, indices) in leases if key.index in indices and peer != holder}
+        with self.batch_pushes() as batch:
+            batch += [((peer != first, rank), peer, key) for peer, rank in subscribers.items()]
         queries = (
             (peer, queried)
             for peer, queried in reversed(self._queries)
@@ -180,8 +198,7 @@ class ChunkServer(Generic[PeerId]):
             data, receiver, account = self._read_chunk(peer, key), self._get_peer(peer), self.get_push_account(key)
             byte_count = estimate_wire_bytes(len(data or b""))
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
-            is_part = account in (TrafficAccount.BLOCK_DATA, TrafficAccount.EXCHANGE)
-            is_refused = is_part and self._transport.is_throttled(receiver.transport_key, account)
+            is_refused = self.is_push_refused(peer, key)
             if data is None:
                 self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
             elif is_refused or byte_count + self._count_reserved_bytes(key) > available_bytes:
