@@ -2,8 +2,8 @@
 
 python -m benchmarks.exchange_latency scenarios/benchmark-4000.toml --phase-seconds 6 --set mesh.task_seconds=15
 
-The exchange, its schedule and the traffic budget are the product's. Paths are open, a vote phase takes a fixed time, and
-votes, broadcasts and tasks only occupy links and processors.
+The exchange, its schedule and the traffic budget are the product's. Paths are open, a vote phase takes a fixed time,
+and votes, broadcasts and tasks only occupy links and processors.
 """
 
 import argparse
@@ -277,7 +277,7 @@ class ExchangeModel:
             for parent, route in node.exchange._channel.list_parents()
             if is_output_stream(route.key.stream) and not node.is_crashed
         )
-        return f"parents that are not the scheduled ones: {statistics.fmean(first != second for first, second in pairs):.0%}"
+        return f"replaced parents: {statistics.fmean(first != second for first, second in pairs):.0%}"
 
     def describe_epoch(self, epoch):
         """Times are in seconds before the quorum's votes. Those of attestations are the median and the last role's."""

@@ -23,6 +23,7 @@ from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree, build_trees
 
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
 MAX_PUBLIC_SLOWDOWN = 4
+PUBLIC_SHARE = 0.5  # If fewer nodes are public, their uplinks count less in proportion.
 ROOT_COUNT = 4
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
@@ -162,7 +163,9 @@ class TrafficSchedule:
     def _durations(self) -> dict[int, float]:
         """By node, the time per chunk. The fewer nodes are public, the more votes and certificates each one carries."""
         links = self._links
-        slowdown = min(MAX_PUBLIC_SLOWDOWN, len(links) / max(1, sum(map(self._is_public, links))))
+        slowdown = min(
+            MAX_PUBLIC_SLOWDOWN, max(1, PUBLIC_SHARE / max(1, sum(map(self._is_public, links))) * len(links))
+        )
         return {node: (slowdown if self._is_public(node) else 1) / get_weight(link) for node, link in links.items()}
 
     @functools.cached_property

@@ -8,7 +8,7 @@ import itertools
 import math
 import random
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -19,6 +19,7 @@ from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT
 from loom_mesh.chain.state import Era
 from loom_mesh.chain.tree_builder import Tree
+from loom_mesh.chain.vote_tree import VoteTree, create_vote_tree
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
@@ -38,6 +39,7 @@ MIN_WAIT_TASKS = 1.5  # For a group that still trains.
 PENDING_QUERY_COUNT = 2  # A holder keeps a query until it has the chunk.
 OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long ones.
 EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
+MAX_SPARED_SHARE = 1 / 12  # Of the registry.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
 Decoded = TypeVar("Decoded")
@@ -74,6 +76,13 @@ def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
 @functools.lru_cache(maxsize=2**14)
 def _sample_indices(node_id: int, count: int) -> list[int]:
     return random.Random(node_id).sample(range(count), min(count, BACKUP_SAMPLE_SIZE))
+
+
+@functools.lru_cache(maxsize=4)
+def _select_spared_nodes(tree: VoteTree) -> Set[int]:
+    """Failed views fill the windows of the upper vote aggregators, so they upload no parts if others can."""
+    nodes = {node for level in tree.levels[2:] for item in level for node in item.aggregators}
+    return nodes if len(nodes) <= MAX_SPARED_SHARE * len(tree.committee) else set()
 
 
 class Route(NamedTuple):
@@ -117,6 +126,12 @@ class Channel:
         return -1 if self.local.node_id is None else self.local.node_id
 
     @property
+    def _spared_nodes(self) -> Set[int]:
+        return _select_spared_nodes(
+            create_vote_tree(self.local.state, self.local.state.registry, self.local.plan.uplink_bytes_per_second)
+        )
+
+    @property
     def task_seconds(self) -> float:
         """What this node's group needs to attest a task. The longest of several samples may include an outage.
 
@@ -150,7 +165,7 @@ class Channel:
         return window_bytes <= self.local.plan.optional_traffic_bytes
 
     def is_overdue(self) -> bool:
-        return self._transport.budget.has_failed_view
+        return self._transport.budget.is_overdue
 
     def has_subscribers(self, route: Route) -> bool:
         return bool(self.server.list_subscribers(route.key.stream, route.key.index))
@@ -199,10 +214,19 @@ class Channel:
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
+        if parent is not None and parent in self._spared_nodes and is_output_stream(route.key.stream):
+            parent = self._select_substitute(tree, parent)
         if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
             backups = self._list_backups(route)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
         self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
+
+    def _select_substitute(self, tree: Tree, parent: int) -> int:
+        """Return a node that is scheduled no later than `parent`, so that substitutes form no cycle."""
+        max_time = tree.arrival_times[parent]
+        nodes = [node for node, time in tree.arrival_times.items() if time <= max_time]
+        sample = filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes))))
+        return next((node for node in sample if node not in self._spared_nodes and not self._is_slow(node)), parent)
 
     def fetch_chunk(
         self,
@@ -261,6 +285,8 @@ class Channel:
 
     def _has_spare_bytes(self, byte_count: int) -> bool:
         """A node whose other roles fill its windows would defer the pushes. Few public nodes have no substitute."""
+        if self.node_id in self._spared_nodes:
+            return False
         is_scarce = is_public(self.local.state.accounts[self.node_id].profile.reachability)
         return is_scarce or byte_count + self.repair_bytes <= self._transport.budget.count_spare_bytes()
 
@@ -280,7 +306,7 @@ class Channel:
 
     def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
         """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
-        state = self.local.state
+        state, spared_nodes = self.local.state, self._spared_nodes
         ranks: dict[int, tuple[bool, ...]] = {}
         best_count = 0
         for node in filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes)))):
@@ -290,7 +316,8 @@ class Channel:
                 node in state.missed_heartbeats or node in state.removal_epochs or self.resolver.has_failed(node)
             )
             # Public nodes have the least traffic to spare.
-            ranks[node] = has_failed, self._is_slow(node), is_public(state.accounts[node].profile.reachability)
+            is_busy = node in spared_nodes or self._is_slow(node)
+            ranks[node] = has_failed, is_busy, is_public(state.accounts[node].profile.reachability)
             best_count += not any(ranks[node])
         return sorted(ranks, key=ranks.__getitem__)[:count]
 
@@ -316,7 +343,7 @@ class Channel:
         Neighbors that are scheduled earlier come before later ones, so that adopting one delays no subtree.
         """
         times, neighbors = route.tree.arrival_times, self.list_neighbors(route.key.index)
-        backups = self._list_backups(route)
+        backups, spared_nodes = self._list_backups(route), self._spared_nodes
         neighbors.update(node for node in backups if self._is_connected(node))
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
         is_near_sources = self._is_among_first(route, CLIENTS_PER_SOURCE * len(route.tree.sources))
@@ -326,6 +353,7 @@ class Channel:
         children = self.server.list_subscribers(route.key.stream, route.key.index)
         reachable = sorted((node for node in holders if node is not None and self._can_reach(node)), key=self._is_slow)
         others = [node for node in reachable if node not in children or node in route.tree.producers]
+        others = [node for node in others if node not in spared_nodes]
         return others if len(set(others)) >= BACKUP_COUNT else reachable
 
     def _is_preferred_source(self, node_id: int) -> bool:

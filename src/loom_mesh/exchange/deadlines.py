@@ -127,8 +127,14 @@ class Deadlines:
 
     def _list_pending_groups(self, outputs: range) -> list[int]:
         """Return the group of each sketch slice for `outputs` that is not known to exist."""
-        sketches = (output for output in self._list_sketches(outputs) if output not in self.announced_outputs)
-        return [group for group in map(self._topology.get_role, sketches) if not self.attested_mask >> group & 1]
+        topology, sketches = self._topology, self._list_sketches(outputs)
+        groups = range(topology.group_count) if self._get_stage(outputs) else map(topology.get_role, outputs)
+        return [
+            group
+            for group in dict.fromkeys(group for group in groups if not self.attested_mask >> group & 1)
+            for output in topology.list_outputs(group)
+            if output in sketches and output not in self.announced_outputs
+        ]
 
     def _is_failing(self, role: int) -> bool:
         """Return whether the latest blocks lack the output of `role`, and no remedy is expected to apply yet."""
