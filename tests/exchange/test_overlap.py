@@ -71,22 +71,20 @@ def test_sketch_that_appears_near_the_deadline_fails_no_view(monkeypatch):
     assert [entry.certificate.topic.index for entry in entries] == [0] * len(delays)
 
 
-def test_sketches_leave_during_the_last_vote_phase_two_epochs_earlier():
+def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock():
     simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
     times = defaultdict(dict)
     for time, host_index, name, fields in simulation.monitor.records.events:
         times[name, fields.get("epoch")][host_index] = time
-    for epoch, host_index in itertools.product(range(8, 14), range(16)):
+    is_early = []
+    for epoch, index in itertools.product(range(8, 14), range(16)):
         assert len(times["locked", epoch - 2]) >= compute_quorum(16)  # The others learn only of the commit.
-        assert times["locked", epoch - 2].get(host_index, 0) <= times["released", epoch][host_index]
-        assert times["finalized", epoch - 3][host_index] <= times["released", epoch][host_index]
-    pairs = itertools.product(range(8, 14), range(16))
-    assert (
-        statistics.fmean(
-            times["released", epoch][index] < times["finalized", epoch - 2][index] for epoch, index in pairs
-        )
-        > 0.5
-    )
+        window_start_time, release_time = times["finalized", epoch - 3][index], times["released", epoch][index]
+        assert window_start_time <= release_time
+        if times["released", epoch - 1][index] >= window_start_time:
+            assert times["locked", epoch - 2].get(index, 0) <= release_time
+        is_early.append(release_time < times["locked", epoch - 2].get(index, 0))
+    assert statistics.fmean(is_early) > 0.5
 
 
 @pytest.mark.slow
