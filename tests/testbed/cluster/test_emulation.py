@@ -9,6 +9,7 @@ from loom_mesh.testbed.emulation.packets import Datagram, build_packet, parse_pa
 from loom_mesh.testbed.emulation.profile import LinkProfile
 from loom_mesh.testbed.emulation.router import Router, RouterState
 from loom_mesh.testbed.emulation.routing import Addressing
+from loom_mesh.testbed.emulation.tunnel import PeerClock
 from loom_mesh.testbed.scenario import NetworkConfig
 
 PORT = 7470
@@ -65,6 +66,17 @@ def test_packets_take_serialization_time_plus_latency():
     for now, expected_count in [(1.24, 0), (1.25, 1), (1.74, 1), (1.75, 2)]:
         harness.router.forward_due_packets(now)
         assert len(harness.links[1]) == expected_count
+
+
+def test_peer_clock_ignores_jitter_and_follows_drift_and_a_reboot():
+    clock = PeerClock()
+    for send_time, delay in [(0, 0.020), (1, 0.001), (2, 0.5), (3, 0.030)]:
+        clock.add_sample(send_time, send_time + 100 + delay)
+    assert clock.offset_seconds == pytest.approx(100.001, abs=3e-4)
+    clock.add_sample(1000, 1100.050)
+    assert clock.offset_seconds == pytest.approx(100.050)
+    clock.add_sample(5, 1101)
+    assert clock.offset_seconds == 1096
 
 
 def test_loss_rate_is_the_sum_over_both_links():

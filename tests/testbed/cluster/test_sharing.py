@@ -7,6 +7,7 @@ import sys
 import numpy as np
 import pytest
 
+from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.epoch_settings import EpochSettings
@@ -14,7 +15,7 @@ from loom_mesh.learning.interface import Task, TaskCancelledError, WeightedSlice
 from loom_mesh.testbed.cluster.sharing.cache import Outcome
 from loom_mesh.testbed.cluster.sharing.files import ArrayFiles
 from loom_mesh.testbed.cluster.sharing.framing import encode_frame
-from loom_mesh.testbed.cluster.sharing.learner import create_sharing_learner
+from loom_mesh.testbed.cluster.sharing.learner import SharingLearner
 from loom_mesh.testbed.cluster.sharing.queries import DeltaQuery, TaskQuery, encode_task
 from loom_mesh.testbed.cluster.sharing.service import ResultService
 from loom_mesh.testbed.cluster.sharing.signatures import SharedScheme
@@ -24,6 +25,7 @@ from tests.testbed.cluster.addresses import find_free_addresses
 pytestmark = pytest.mark.skipif(sys.platform == "win32", reason="the test bed forks")
 
 LEARNER = HashLearner(1000)
+CHUNK_BYTES = 256
 BASE = LEARNER.create_initial_checkpoint()
 SETTINGS = EpochSettings(1, 1, 100, 100, 100, 1, 1.0, None)
 
@@ -40,13 +42,15 @@ def services(tmp_path, hosts):
         services = []
         for index, host in enumerate(hosts):
             with socket.create_server(host) as listener:
-                services.append(ResultService(LEARNER, tmp_path / str(index), 1, 1, hosts, index, listener))
+                services.append(
+                    ResultService(LEARNER, CHUNK_BYTES, tmp_path / str(index), 1, 1, hosts, index, listener)
+                )
             stack.callback(services[-1].close)
         yield services
 
 
 def connect_learner(service, has_base=True):
-    learner = create_sharing_learner(LEARNER, service, 1)
+    learner = SharingLearner(LEARNER, service, 1)
     if has_base:
         learner.deserialize_checkpoint(LEARNER.serialize_checkpoint(BASE))
     return learner
@@ -61,7 +65,9 @@ def run_tasks(learner, epochs, seed=b"seed", update=None):
 def test_checkpoint_is_reused_only_for_equal_inputs(services, tmp_path):
     for payload in (b"first", b"first", b"second"):
         arguments = BASE, SETTINGS, ((WeightedSlice(payload, 1),),)
-        actual, expected = (learner.apply_delta(*arguments) for learner in (connect_learner(services[0]), LEARNER))
+        learner = connect_learner(services[0])
+        actual, expected = learner.apply_delta(*arguments), LEARNER.apply_delta(*arguments)
+        assert learner.hash_checkpoint(actual) == compute_weights_root(LEARNER, expected, CHUNK_BYTES)
         assert list(LEARNER.serialize_checkpoint(actual)) == list(LEARNER.serialize_checkpoint(expected))
     assert len(list((tmp_path / "0" / "checkpoints").iterdir())) == 3
 

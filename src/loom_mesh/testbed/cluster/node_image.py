@@ -40,7 +40,7 @@ from loom_mesh.testbed.checker.history import (
 from loom_mesh.testbed.cluster.itemizer import WindowItemizer
 from loom_mesh.testbed.cluster.mirror import start_mirror
 from loom_mesh.testbed.cluster.population import Population
-from loom_mesh.testbed.cluster.sharing.learner import create_sharing_learner
+from loom_mesh.testbed.cluster.sharing.learner import SharingLearner
 from loom_mesh.testbed.cluster.sharing.service import ResultService
 from loom_mesh.testbed.cluster.sharing.signatures import SharedScheme
 from loom_mesh.testbed.cluster.slow_cpu import SlowJobRunner, create_slow_learner
@@ -74,9 +74,10 @@ class NodeImage:
         """Nodes with a mirror share no results, because each must read its batches from its own mirror."""
         population, network = self.population, self.network
         if population.scenario.cpu.shares_results and not population.has_mirror:
-            group_count = population.genesis.plan.max_group_count
-            machine = network.hosts, network.machine_index, network.listener
-            self.results = ResultService(self.learner, directory, group_count, worker_count, *machine)
+            plan, machine = population.genesis.plan, (network.hosts, network.machine_index, network.listener)
+            self.results = ResultService(
+                self.learner, plan.chunk_bytes, directory, plan.max_group_count, worker_count, *machine
+            )
 
     def close(self) -> None:
         if self.results:
@@ -141,7 +142,8 @@ class NodeImage:
     def _emulate_processor(self, slot: int, environment: Environment) -> Environment:
         learner, task_seconds = environment.learner, self.population.task_seconds
         if self.results:
-            learner = create_sharing_learner(learner, self.results, self.population.scenario.time_compression)
+            learner = sharing = SharingLearner(learner, self.results, self.population.scenario.time_compression)
+            self.rules.hash_checkpoint = lambda learner, checkpoint: sharing.hash_checkpoint(checkpoint)  # type: ignore[method-assign]
         if task_seconds:
             sequence_seconds = task_seconds / self.population.run_config.training.get_sequence_count()
             learner = create_slow_learner(learner, lambda: sequence_seconds * self.slowdowns[slot])

@@ -1,7 +1,8 @@
 """Forwards the packets of one machine's nodes. A slot is one host of the emulated network, on machine `slot % count`.
 
 A packet occupies its sender's uplink for its size over the rate, also where a token bucket would pass it at once,
-and then travels for the path's latency. Partitions and firewalls act on arrival.
+and then travels for the path's latency. Partitions and firewalls act on arrival. A packet for another machine enters
+the tunnel at once and waits there, so that the tunnel's own delay overlaps the emulated one.
 """
 
 import contextlib
@@ -9,11 +10,12 @@ import heapq
 import itertools
 import random
 import selectors
-import struct
 import time
 from collections.abc import Container, Mapping, Sequence
 from multiprocessing.sharedctypes import RawArray, RawValue
 from typing import NamedTuple
+
+import msgspec
 
 from loom_mesh.testbed.emulation.links import Link
 from loom_mesh.testbed.emulation.packets import Datagram, build_packet, parse_packet
@@ -23,8 +25,8 @@ from loom_mesh.testbed.emulation.tunnel import Tunnel
 
 PROGRESS_INTERVAL_SECONDS = 0.2
 MAX_PACKETS_PER_WAKEUP = 64
+MIN_WAKEUP_INTERVAL_SECONDS = 0.001  # In a virtual machine, a wakeup costs more than several packets.
 HOP_COUNT = 8  # Of every path.
-TUNNEL_HEADER = struct.Struct("!HH")  # The slots of the sender and the receiver.
 
 
 class _Transit(NamedTuple):
@@ -33,6 +35,9 @@ class _Transit(NamedTuple):
     datagram: Datagram  # As it appears between the two hosts' routers.
     byte_count: int
     has_passed_downlink: bool = False
+
+
+_TRANSIT_DECODER = msgspec.msgpack.Decoder(_Transit)
 
 
 class RouterState:
@@ -89,17 +94,19 @@ class Router:
             selector.register(link, selectors.EVENT_READ, slot)
         if self._tunnel:
             selector.register(self._tunnel, selectors.EVENT_READ)
-        progress_time = 0.0
+        progress_time = now = 0.0
         while True:
-            now = time.monotonic()
             if now >= progress_time:
                 progress_time = now + PROGRESS_INTERVAL_SECONDS
                 if self._tunnel:
                     self._tunnel.send_progress()
-            self.forward_due_packets(now)
+            self.forward_due_packets(time.monotonic())
             wakeup_time = min(progress_time, self._in_flight[0][0]) if self._in_flight else progress_time
-            for key, _ in selector.select(wakeup_time - time.monotonic()):
-                self._read_packets(key.data, time.monotonic())
+            if (idle_seconds := now + MIN_WAKEUP_INTERVAL_SECONDS - time.monotonic()) > 0:
+                time.sleep(idle_seconds)
+            events, now = selector.select(wakeup_time - time.monotonic()), time.monotonic()
+            for key, _ in events:
+                self._read_packets(key.data)
 
     def accept_packet(self, slot: int, packet: bytes, now: float) -> None:
         self._update_routes()
@@ -117,18 +124,18 @@ class Router:
         is_lost = self._random.random() < state.loss_rates[slot] + state.loss_rates[route[0]]
         if not is_lost and len(packet) <= min(sender.mtu_bytes, receiver.mtu_bytes):
             transit = _Transit(slot, route[0], Datagram(route[1], datagram.destination, datagram.payload), len(packet))
-            self._schedule_arrival(end_time + sender.latency_seconds + receiver.latency_seconds, transit)
+            arrival_time = end_time + sender.latency_seconds + receiver.latency_seconds
+            if transit.receiver in self._links:
+                self._schedule_arrival(arrival_time, transit)
+            elif tunnel := self._tunnel:
+                tunnel.send_packet(route[0] % tunnel.machine_count, msgspec.msgpack.encode(transit), arrival_time)
 
     def forward_due_packets(self, now: float) -> None:
         self._update_routes()
         while self._in_flight and self._in_flight[0][0] <= now:
             arrival_time, _, transit = heapq.heappop(self._in_flight)
             self._state.max_lag_seconds.value = max(self._state.max_lag_seconds.value, now - arrival_time)
-            if transit.receiver in self._links:
-                self._deliver_packet(transit, now)
-            elif self._tunnel:
-                packet = TUNNEL_HEADER.pack(transit.sender, transit.receiver) + build_packet(transit.datagram)
-                self._tunnel.send_packet(transit.receiver % self._tunnel.machine_count, packet)
+            self._deliver_packet(transit, now)
 
     def _update_routes(self) -> None:
         if self._address_change_count != (change_count := self._state.address_change_count.value):
@@ -140,17 +147,18 @@ class Router:
     def _schedule_arrival(self, arrival_time: float, transit: _Transit) -> None:
         heapq.heappush(self._in_flight, (arrival_time, next(self._sequence), transit))
 
-    def _read_packets(self, slot: int | None, now: float) -> None:
+    def _read_packets(self, slot: int | None) -> None:
         if slot is not None:
             with contextlib.suppress(BlockingIOError):
                 for _ in range(MAX_PACKETS_PER_WAKEUP):
-                    self.accept_packet(slot, self._links[slot].read_packet(), now)
+                    self.accept_packet(slot, self._links[slot].read_packet(), time.monotonic())
         elif self._tunnel:
-            for frame in itertools.islice(self._tunnel.receive_packets(), MAX_PACKETS_PER_WAKEUP * len(self._links)):
-                if datagram := parse_packet(packet := frame[TUNNEL_HEADER.size :]):
-                    sender, receiver = TUNNEL_HEADER.unpack_from(frame)
-                    if sender < len(self._profiles) and receiver in self._links:
-                        self._deliver_packet(_Transit(sender, receiver, datagram, len(packet)), now)
+            packets = itertools.islice(self._tunnel.receive_packets(), MAX_PACKETS_PER_WAKEUP * len(self._links))
+            for packet, arrival_time in packets:
+                with contextlib.suppress(msgspec.DecodeError):
+                    transit = _TRANSIT_DECODER.decode(packet)
+                    if transit.sender in range(len(self._profiles)) and transit.receiver in self._links:
+                        self._schedule_arrival(arrival_time, transit)
 
     def _deliver_packet(self, transit: _Transit, now: float) -> None:
         state, (sender, receiver, datagram, byte_count, has_passed_downlink) = self._state, transit

@@ -17,7 +17,10 @@ from loom_mesh.network.interface import Address
 from loom_mesh.testbed.emulation.links import open_datagram_socket
 from loom_mesh.testbed.emulation.profile import MTU_BYTES
 
-RUN_SECONDS = struct.Struct("!d")
+SECONDS = struct.Struct("!d")
+PACKET_HEADER = struct.Struct("!dd")  # The times of sending and of arrival, on the sender's clock.
+MAX_CLOCK_DRIFT = 1e-4
+MAX_CLOCK_STEP_SECONDS = 1.0  # A larger change of the offset follows a reboot or a replacement of the machine.
 RUN_PREFIX_BYTES = 8
 REPEAT_INTERVAL_SECONDS = 1.0  # Of an unchanged status, while the mesh runs.
 SILENCE_TIMEOUT_SECONDS = 15.0  # Then a machine counts as failed.
@@ -70,6 +73,18 @@ class Progress:
         return all(machine.phase >= phase or not self.is_alive(index) for index, machine in enumerate(self.machines))
 
 
+class PeerClock:
+    """Converts another machine's times. The offset includes the least delay of the tunnel, but not its jitter."""
+
+    def __init__(self) -> None:
+        self.offset_seconds, self._sample_time = math.inf, 0.0
+
+    def add_sample(self, send_time: float, now: float) -> None:
+        sample, bound = now - send_time, self.offset_seconds + MAX_CLOCK_DRIFT * (now - self._sample_time)
+        self.offset_seconds = bound if bound < sample < bound + MAX_CLOCK_STEP_SECONDS else sample
+        self._sample_time = now
+
+
 class Tunnel:
     def __init__(self, hosts: Sequence[Address], machine_index: int, run_id: bytes, progress: Progress) -> None:
         self.machine_count = len(hosts)
@@ -78,6 +93,7 @@ class Tunnel:
         self._packet_prefix, self._progress_prefix = (run_id[:RUN_PREFIX_BYTES] + tag for tag in (b"D", b"P"))
         self._socket = open_datagram_socket(hosts[machine_index])
         self._sent_status, self._repeat_time = b"", 0.0
+        self._clocks = [PeerClock() for _ in hosts]
 
     def fileno(self) -> int:
         return self._socket.fileno()
@@ -85,8 +101,9 @@ class Tunnel:
     def close(self) -> None:
         self._socket.close()
 
-    def send_packet(self, machine_index: int, packet: bytes) -> None:
-        self._send_datagram(self._packet_prefix + packet, self._hosts[machine_index])
+    def send_packet(self, machine_index: int, packet: bytes, arrival_time: float) -> None:
+        header = PACKET_HEADER.pack(time.monotonic(), arrival_time)
+        self._send_datagram(self._packet_prefix + header + packet, self._hosts[machine_index])
 
     def send_progress(self) -> None:
         progress, now, status = self._progress, time.monotonic(), bytes(self._progress.local)
@@ -94,11 +111,11 @@ class Tunnel:
             return
         self._sent_status, self._repeat_time = status, now + REPEAT_INTERVAL_SECONDS
         for host in self._peers:
-            run_seconds = RUN_SECONDS.pack(time.monotonic() - progress.origins[self._index])
+            run_seconds = SECONDS.pack(time.monotonic() - progress.origins[self._index])
             self._send_datagram(self._progress_prefix + run_seconds + status, host)
 
-    def receive_packets(self) -> Iterator[bytes]:
-        """Yield the waiting packets, and store the progress reports among them."""
+    def receive_packets(self) -> Iterator[tuple[bytes, float]]:
+        """Yield the waiting packets with their arrival times, and store the progress reports among them."""
         while True:
             try:
                 datagram, sender = self._socket.recvfrom(2 * MTU_BYTES)
@@ -107,11 +124,13 @@ class Tunnel:
             if (index := self._peers.get(sender[:2])) is None:
                 continue
             prefix, body = datagram[: RUN_PREFIX_BYTES + 1], datagram[RUN_PREFIX_BYTES + 1 :]
-            if prefix == self._packet_prefix:
-                yield body
-            elif prefix == self._progress_prefix and len(body) == RUN_SECONDS.size + ctypes.sizeof(MachineStatus):
-                progress, now, status = self._progress, time.monotonic(), body[RUN_SECONDS.size :]
-                progress.arrival_times[index], progress.origins[index] = now, now - RUN_SECONDS.unpack_from(body)[0]
+            if prefix == self._packet_prefix and len(body) > PACKET_HEADER.size:
+                send_time, arrival_time = PACKET_HEADER.unpack_from(body)
+                (clock := self._clocks[index]).add_sample(send_time, time.monotonic())
+                yield body[PACKET_HEADER.size :], arrival_time + clock.offset_seconds
+            elif prefix == self._progress_prefix and len(body) == SECONDS.size + ctypes.sizeof(MachineStatus):
+                progress, now, status = self._progress, time.monotonic(), body[SECONDS.size :]
+                progress.arrival_times[index], progress.origins[index] = now, now - SECONDS.unpack_from(body)[0]
                 ctypes.memmove(ctypes.byref(progress.machines[index]), status, len(status))
             else:
                 self._progress.has_other_run[index] = True

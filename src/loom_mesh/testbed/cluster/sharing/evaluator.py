@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual
 from loom_mesh.testbed.cluster.sharing.files import ArrayFiles
 from loom_mesh.testbed.cluster.sharing.queries import DeltaQuery, DeltaResult, Failure, Result, TaskQuery, TaskResult
@@ -11,18 +11,18 @@ from loom_mesh.testbed.cluster.sharing.queries import DeltaQuery, DeltaResult, F
 CHECKPOINT_COUNT = 512  # More than the epochs that a trainer or an auditor replays.
 
 
-def hash_checkpoint(learner: Learner, checkpoint: Checkpoint) -> bytes:
-    return hash_bytes(b"".join(learner.serialize_checkpoint(checkpoint)))
-
-
 class Evaluator:
-    def __init__(self, learner: Learner, directory: Path, residual_count: int) -> None:
-        self._learner = learner
+    def __init__(self, learner: Learner, chunk_bytes: int, directory: Path, residual_count: int) -> None:
+        self._learner, self._chunk_bytes = learner, chunk_bytes
         self.checkpoints = ArrayFiles[Checkpoint](directory / "checkpoints", CHECKPOINT_COUNT)
         self.residuals = ArrayFiles[Residual](directory / "residuals", residual_count)
         # The learner caches the first factors by the identity of this checkpoint's tensors.
         self._initial_checkpoint = learner.create_initial_checkpoint()
-        self._initial_digest = hash_checkpoint(learner, self._initial_checkpoint)
+        self._initial_digest = self.hash_checkpoint(self._initial_checkpoint)
+
+    def hash_checkpoint(self, checkpoint: Checkpoint) -> bytes:
+        """A checkpoint's digest is its `weights_root`."""
+        return compute_weights_root(self._learner, checkpoint, self._chunk_bytes)
 
     def evaluate_query(self, query: DeltaQuery | TaskQuery) -> Result:
         try:
@@ -38,8 +38,8 @@ class Evaluator:
     def _apply_delta(self, query: DeltaQuery) -> DeltaResult:
         parent, start_time = self._map_checkpoint(query.parent), time.thread_time()
         checkpoint = self._learner.apply_delta(parent, query.settings, query.delta)
-        cpu_seconds = time.thread_time() - start_time
-        self.checkpoints.write_value(digest := hash_checkpoint(self._learner, checkpoint), checkpoint)
+        digest, cpu_seconds = self.hash_checkpoint(checkpoint), time.thread_time() - start_time
+        self.checkpoints.write_value(digest, checkpoint)
         return DeltaResult(digest, cpu_seconds)
 
     def _compute_update(self, query: TaskQuery) -> TaskResult:

@@ -5,11 +5,11 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from typing import Any
 
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Arrays, Checkpoint, Delta, Learner, Residual, Task, TaskCancelledError, Update
-from loom_mesh.testbed.cluster.sharing.evaluator import hash_checkpoint
 from loom_mesh.testbed.cluster.sharing.framing import encode_frame, receive_frame
 from loom_mesh.testbed.cluster.sharing.queries import (
     DeltaQuery,
@@ -23,7 +23,6 @@ from loom_mesh.testbed.cluster.sharing.queries import (
     encode_task,
 )
 from loom_mesh.testbed.cluster.sharing.service import ResultService
-from loom_mesh.testbed.proxy import create_proxy
 
 CANCELLATION_POLL_SECONDS = 0.1
 
@@ -35,22 +34,21 @@ class _ResidualReference(Residual):
     digest: bytes = b""
 
 
-def create_sharing_learner(learner: Learner, service: ResultService, time_compression: float) -> Learner:
+class SharingLearner:
     """Each call lasts at least the CPU time of its result over `time_compression`."""
-    shared = _SharedCalls(learner, service, time_compression)
-    return create_proxy(
-        learner,
-        apply_delta=shared.apply_delta,
-        compute_update=shared.compute_update,
-        deserialize_checkpoint=shared.deserialize_checkpoint,
-    )
 
-
-class _SharedCalls:
     def __init__(self, learner: Learner, service: ResultService, time_compression: float) -> None:
         self._learner, self._time_compression = learner, time_compression
-        self._socket_path, self._checkpoints = service.socket_path, service.evaluator.checkpoints
-        self._digests = weakref.WeakKeyDictionary[Checkpoint, bytes]()
+        self._socket_path, self._evaluator = service.socket_path, service.evaluator
+        self._checkpoints, self._digests = service.evaluator.checkpoints, weakref.WeakKeyDictionary[Checkpoint, bytes]()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._learner, name)
+
+    def hash_checkpoint(self, checkpoint: Checkpoint) -> bytes:
+        if (digest := self._digests.get(checkpoint)) is None:
+            digest = self._digests[checkpoint] = self._evaluator.hash_checkpoint(checkpoint)
+        return digest
 
     def deserialize_checkpoint(self, chunks: Iterable[bytes]) -> Checkpoint:
         return self._map_checkpoint(self._store_checkpoint(self._learner.deserialize_checkpoint(chunks)))
@@ -82,9 +80,7 @@ class _SharedCalls:
         raise ChainError(task.epoch, f"the cache has lost the inputs of the residual of group {task.group}")
 
     def _store_checkpoint(self, checkpoint: Checkpoint) -> bytes:
-        if (digest := self._digests.get(checkpoint)) is None:
-            digest = self._digests[checkpoint] = hash_checkpoint(self._learner, checkpoint)
-        if digest not in self._checkpoints:
+        if (digest := self.hash_checkpoint(checkpoint)) not in self._checkpoints:
             self._checkpoints.write_value(digest, checkpoint)
         return digest
 

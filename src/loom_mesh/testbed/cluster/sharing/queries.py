@@ -38,7 +38,7 @@ class HomeQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 class DeltaResult(msgspec.Struct, frozen=True, tag=True, array_like=True):
     checkpoint: bytes
-    cpu_seconds: float
+    cpu_seconds: float  # Includes the hashing.
 
 
 class TaskResult(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -34,6 +34,7 @@ class ResultService:
     def __init__(
         self,
         learner: Learner,
+        chunk_bytes: int,
         directory: Path,
         group_count: int,
         worker_count: int,
@@ -42,7 +43,8 @@ class ResultService:
         listener: socket.socket | None = None,
     ) -> None:
         home_group_count = min(group_count, math.ceil(HOME_COUNT * group_count / max(1, len(hosts))))
-        self.evaluator = Evaluator(learner, directory, MIN_RESIDUAL_COUNT + RESIDUALS_PER_GROUP * home_group_count)
+        residual_count = MIN_RESIDUAL_COUNT + RESIDUALS_PER_GROUP * home_group_count
+        self.evaluator = Evaluator(learner, chunk_bytes, directory, residual_count)
         self.outcome_counts = cast(list[int], RawArray("q", len(Outcome)))
         self._worker_count = min(worker_count, 2 * home_group_count)
         self._hosts, self._machine_index, self._machine_socket = hosts, machine_index, listener
