@@ -4,13 +4,16 @@ import collections
 import heapq
 import itertools
 import statistics
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeAlias, cast
+
+from msgspec.structs import replace
 
 from loom_mesh.chain.credit import count_credit_delay_epochs
 from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.planner import BYTES_PER_PARAMETER
 from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.chain.state import CreditPeriod
 from loom_mesh.testbed.checker import promises
 from loom_mesh.testbed.checker.credit import compute_credit_rates
 from loom_mesh.testbed.checker.history import (
@@ -206,18 +209,21 @@ def _summarize_membership(history: History, chain: RecordedChain) -> Report:
     }
 
 
+def _list_credited_tasks(chain: RecordedChain) -> Iterator[tuple[str, int]]:
+    """Yield node names and epochs. A period stays in many states, and is read again only if it has changed."""
+    previous_periods: tuple[CreditPeriod, ...] = ()
+    for state in chain.states:
+        known = {(period.first_epoch, period.members, period.credited) for period in previous_periods}
+        previous_periods = state.credit_periods
+        changed = (item for item in previous_periods if (item.first_epoch, item.members, item.credited) not in known)
+        for epoch, node_id in iterate_credited_updates(replace(state, credit_periods=tuple(changed))):
+            yield state.accounts[node_id].identity.name, epoch
+
+
 def _summarize_credit(history: History, chain: RecordedChain) -> Report:
-    state = chain.states[-1]
-    credited = {
-        (earlier.accounts[node_id].identity.name, epoch)
-        for earlier in chain.states
-        for epoch, node_id in iterate_credited_updates(earlier)
-    }
-    tasks = [
-        task
-        for task in history.select_honest(TaskFinished)
-        if task.epoch <= state.epoch - count_credit_delay_epochs(state.assignments[0])
-    ]
+    state, credited = chain.states[-1], set(_list_credited_tasks(chain))
+    last_epoch = state.epoch - count_credit_delay_epochs(state.assignments[0])
+    tasks = [task for task in history.select_honest(TaskFinished) if task.epoch <= last_epoch]
     in_time = {(task.node, task.epoch) for task in tasks if task.in_time}
     return {
         "credit_per_node_epoch": compute_credit_rates(chain.states[1:], _get_honest_profiles(history)),

@@ -1,5 +1,7 @@
 """The steps of one machine from the last epoch to the report."""
 
+import contextlib
+import gc
 import gzip
 import math
 import time
@@ -65,7 +67,7 @@ class Inspection:
         self._wait_for_machines(Phase.PROBED)
         self._supervisor.kill_nodes(self._supervisor.nodes.values(), "run_ended")
         self._image.close()
-        with serve_files(self._network) as files:
+        with serve_files(self._network) as files, contextlib.ExitStack() as cleanup:
             if has_peers := self._network.machine_count > 1:
                 files.publish_file(HISTORY_NAME, gzip.compress(self._history.path.read_bytes(), compresslevel=3))
             epilogue = [*self._replay_share(files, share, records)]
@@ -75,6 +77,8 @@ class Inspection:
                 self._history.append_observation(observation)
             files.publish_file(EPILOGUE_NAME, gzip.compress(msgspec.json.Encoder().encode_lines(epilogue)))
             if has_peers and not self._index:
+                gc.disable()  # Each collection would traverse the lists of millions of observations.
+                cleanup.callback(gc.enable)
                 return self._collect_report(files, output_directory / COLLECTED_DIRECTORY_NAME)
             while has_peers and not self._is_released(share):
                 time.sleep(PROGRESS_INTERVAL_SECONDS)

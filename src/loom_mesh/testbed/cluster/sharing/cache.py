@@ -45,7 +45,9 @@ class Outcome(IntEnum):
 
 
 def list_home_machines(group: int, machine_count: int) -> list[int]:
-    return sorted({(HOME_COUNT * group + offset) % machine_count for offset in range(HOME_COUNT)})
+    """The stride is odd and large, so that a failure of adjacent or evenly spaced machines rarely takes both."""
+    stride = 3 * machine_count // 8 | 1
+    return sorted({(group + index * stride) % machine_count for index in range(HOME_COUNT)})
 
 
 def _insert_item(items: collections.OrderedDict[Key, Value], key: Key, value: Value, max_count: int) -> None:
