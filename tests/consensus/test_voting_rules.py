@@ -269,6 +269,33 @@ def test_late_proposal_still_gets_a_vote_while_no_later_one_exists(mesh):
     assert mesh.has_voted(Kind.PREPARE, 0, mesh.create_block(0))
 
 
+@pytest.mark.parametrize("is_locked", [True, False])
+def test_vote_for_a_late_block_awaits_its_lock_before_the_open_view_gets_one(mesh, is_locked):
+    late, new = mesh.create_block(0), mesh.create_block(1)
+    mesh.wait_for_view(1)
+    mesh.deliver_messages(mesh.create_proposal(0, late))
+    mesh.deliver_message(mesh.peers[0], mesh.create_proposal(1, new))
+    mesh.scheduler.advance_time(0.2)
+    assert mesh.has_voted(Kind.PREPARE, 0, late) and not mesh.has_voted(Kind.PREPARE, 1, new)
+    mesh.deliver_messages(*[mesh.create_certificate(Kind.PREPARE, 0, late)] * is_locked)
+    mesh.wait_for_view(2)
+    assert (mesh.has_voted(Kind.COMMIT, 0, late), mesh.has_voted(Kind.PREPARE, 1, new)) == (is_locked, not is_locked)
+
+
+def test_lock_keeps_its_view_twice_as_long_while_no_later_view_has_a_proposal():
+    def measure_view_seconds(has_later_proposal):
+        mesh = ScriptedMesh()
+        block = mesh.create_block(0)
+        mesh.deliver_messages(mesh.create_proposal(0, block))
+        start_time = mesh.scheduler.now
+        mesh.deliver_message(mesh.peers[0], mesh.create_certificate(Kind.PREPARE, 0, block))
+        mesh.deliver_messages(*[mesh.create_proposal(1, mesh.create_block(1))] * has_later_proposal)
+        mesh.wait_for_view(1)
+        return mesh.scheduler.now - start_time
+
+    assert measure_view_seconds(False) > 2 * measure_view_seconds(True)
+
+
 def test_node_casts_no_vote_in_a_view_before_its_latest_prepare_vote(mesh, interrupt_node):
     old, new = mesh.create_block(0), mesh.create_block(1)
     mesh.wait_for_view(1)

@@ -17,7 +17,7 @@ from loom_mesh.overlay.timers import Timers
 
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
-PREPARE_PHASES, LATER_PROPOSAL_PHASES = 3.5, 2
+PREPARE_PHASES, LATER_PROPOSAL_PHASES, LATE_BLOCK_PHASES = 3.5, 2, 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 5
 
@@ -50,7 +50,16 @@ class Pacemaker:
         self._timers.close()
 
     def find_active_view(self) -> int | None:
-        return self._proposals.find_active_view(self._voter.log, self.view)
+        return self._proposals.find_active_view(self._voter.log, self.view - self.is_finishing_previous_view())
+
+    def is_finishing_previous_view(self) -> bool:
+        return self._timers.is_scheduled("previous view") and self.view - 1 not in self._proposals.rejected_views
+
+    def record_prepare_vote(self, view: int, on_finished: Callable[[], None]) -> None:
+        """A late block may still get a quorum, whose commit a vote in the open view would prevent."""
+        if view == self.view - 1 and self.view < VIEWS_PER_ROUND:
+            seconds = self.get_timeout_factor() * self.local.timing.spread_seconds / 2
+            self._timers.schedule("previous view", seconds + LATE_BLOCK_PHASES * self._get_phase_seconds(), on_finished)
 
     def get_timeout_factor(self) -> float:
         return TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
@@ -75,6 +84,7 @@ class Pacemaker:
 
     def open_view(self, view: int) -> None:
         self._view_time = self._outbox.time()
+        self._timers.cancel("previous view")
         if view != self.view and not self._timers.is_closed:
             self.view = view
             self._outbox.emit(ViewEntered(view))
@@ -91,10 +101,14 @@ class Pacemaker:
             self._timers.cancel("view")
             self._timers.schedule("view", max(0, delay), self._on_view_expired)
 
+    def _get_phase_seconds(self) -> float:
+        timing, node_count = self.local.timing, len(self.local.state.registry)
+        return self.get_timeout_factor() * (timing.estimate_phase_seconds(node_count) + timing.hop_seconds)
+
     def _compute_deadline(self) -> float:
         timing, factor, log = self.local.timing, self.get_timeout_factor(), self._voter.log
-        phase_seconds = factor * (timing.estimate_phase_seconds(len(self.local.state.registry)) + timing.hop_seconds)
-        spread_seconds, active_view = factor * timing.spread_seconds, self.find_active_view()
+        phase_seconds, spread_seconds = self._get_phase_seconds(), factor * timing.spread_seconds
+        active_view = self.find_active_view()
         deadline = self._view_time + self._compute_proposal_seconds(phase_seconds, spread_seconds)
         if active_view == log.lock_view:
             is_contested = any(view > log.lock_view for view in self._proposals.by_view)
