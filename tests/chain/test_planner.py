@@ -103,13 +103,16 @@ def test_configured_payload_is_accepted_exactly_if_every_window_fits(node_count)
     assert accepted_counts[-1][1] > 0.9 * plan.usable_traffic_bytes
 
 
-def test_windows_leave_the_reserve_that_the_budget_enforces():
-    plan = create_plan(RunConfig(), 4000)
+@pytest.mark.parametrize("node_count", [8, 4000])
+def test_windows_leave_the_reserve_that_the_budget_enforces(node_count):
+    plan = create_plan(RunConfig(), node_count)
     counters = SimpleNamespace(sent_bytes=0, received_bytes=0, count_unsent_bytes=lambda: 0)
     budget, limit_bytes = TrafficBudget(plan.usable_traffic_bytes, counters), plan.usable_traffic_bytes
-    budget.set_view_reserve(limit_bytes)
-    reserve_bytes = plan.windows.upper_aggregator.fixed_bytes["reserve for failed views"]
-    assert limit_bytes - budget.get_available_bytes(TrafficAccount.BLOCK_DATA) == pytest.approx(reserve_bytes, abs=1)
+    budget.set_view_reserve(plan.count_reserve_bytes(node_count))
+    budget.sync_guarantee_bytes = limit_bytes
+    for window in plan.windows:
+        account = TrafficAccount.SYNC if window == plan.windows.mean_node else TrafficAccount.BLOCK_DATA
+        assert limit_bytes - budget.get_available_bytes(account) == window.fixed_bytes["reserve for failed views"]
 
 
 def test_groups_beyond_the_usual_count_cost_no_payload():

@@ -190,4 +190,4 @@ def test_traffic_of_earlier_windows_takes_nothing_from_uploads(budget, counters,
 
 def test_operations_keep_their_guarantee_in_a_window_without_spare_bytes(budget, counters):
     run_windows(budget, counters, [LIMIT_BYTES] * 5)
-    assert budget.get_available_bytes(TrafficAccount.MEMBERSHIP) == LIMIT_BYTES // 10
+    assert budget.get_available_bytes(TrafficAccount.MEMBERSHIP) == 0.16 * LIMIT_BYTES

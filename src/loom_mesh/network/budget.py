@@ -53,7 +53,7 @@ _LIMITS = {
     TrafficAccount.CONSENSUS: _Limits(0.45, 0.065),
     TrafficAccount.TRANSPORT: _Limits(0.45, 0.05, 0.25, 0.25, 0.03),
     TrafficAccount.POLLING: _Limits(0.55, 0.05, 0.15, 0.15, 0.015),
-    TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, 0.1, 0.3),
+    TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, byte_table.OPERATION_SHARE, 0.3),
     TrafficAccount.RETRY: _Limits(0.55, 0.065),
     TrafficAccount.RESYNC: _Limits(0.55, 0.065),
     TrafficAccount.BLOCK_DATA: _Limits(byte_table.DOWNLOAD_RESERVE_SHARE, 0.03),
@@ -128,7 +128,7 @@ class TrafficBudget:
 
     def set_view_reserve(self, byte_count: int) -> None:
         """Keep `byte_count` free of the exchange, for views that may fail."""
-        self._view_reserve_bytes = min(byte_count, int(byte_table.MAX_RESERVE_SHARE * self._limit_bytes))
+        self._view_reserve_bytes = byte_count
 
     def exclude_dropped(self, byte_count: int) -> None:
         """No account pays for `byte_count` received bytes that were dropped, or that no honest peer would send."""
