@@ -49,7 +49,7 @@ def test_each_slice_of_the_delta_averages_that_slice_of_every_sketch_once(topolo
 
 
 @pytest.mark.parametrize(
-    ("node_count", "group_count", "round_count"), [(4, 1, 0), (30, 3, 0), (80, 4, 0), (512, 13, 1), (4000, 64, 2)]
+    ("node_count", "group_count", "round_count"), [(4, 1, 0), (30, 3, 0), (80, 4, 1), (512, 13, 1), (4000, 64, 2)]
 )
 def test_registry_size_determines_groups_and_rounds(node_count, group_count, round_count):
     topology = create_plan(RunConfig(), node_count).exchange.topology

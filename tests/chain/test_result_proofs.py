@@ -51,10 +51,10 @@ def test_proof_needs_the_change_hash_and_membership_in_the_group(chain):
 
 
 def test_proof_covers_no_task_before_the_offset_was_cleared(chain):
-    while chain.state.epoch <= OFFSET_WINDOW_EPOCHS:
+    while chain.state.epoch <= OFFSET_WINDOW_EPOCHS + 1:
         chain.append_block()
     node_id = chain.state.assignments[0].groups[0][0]
-    assert chain.append_block(create_proof(chain, node_id, OFFSET_WINDOW_EPOCHS + 1)).credits[node_id] == 2
+    assert chain.append_block(create_proof(chain, node_id, OFFSET_WINDOW_EPOCHS + 2)).credits[node_id] == 2
 
 
 def append_blocks(chain, count):

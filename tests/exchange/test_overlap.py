@@ -18,7 +18,13 @@ from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 TASK_SECONDS = 6
-DIRECT = {"group_count": 4, "max_hostile_fraction": 0.05, "era_epochs": 64, "pipeline_depth": 3}
+DIRECT = {
+    "group_count": 4,
+    "max_direct_group_count": 4,
+    "max_hostile_fraction": 0.05,
+    "era_epochs": 64,
+    "pipeline_depth": 3,
+}
 ONE_ROUND = DIRECT | {"group_count": 8, "max_direct_group_count": 0}
 TWO_ROUNDS = ONE_ROUND | {"group_count": 9, "max_fan_in": 3}
 

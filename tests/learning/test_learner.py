@@ -105,7 +105,7 @@ def test_backends_and_threads_give_the_same_checkpoint(model, monkeypatch):
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
-    assert hashlib.sha256(data).hexdigest()[:16] == "21f0e0164a7be2cb"
+    assert hashlib.sha256(data).hexdigest()[:16] == "a00465c0e2198af7"
 
 
 @pytest.mark.slow
@@ -140,8 +140,8 @@ def test_replay_needs_only_the_window():
 
     expected, change_start, sketch_start = (
         replay_from(1),
-        find_change_start(last_epoch, group, 1),
-        find_sketch_start(last_epoch, group, 1),
+        find_change_start(last_epoch, 1),
+        find_sketch_start(last_epoch, 1),
     )
     assert 1 < sketch_start < change_start
     assert replay_from(sketch_start) == replay_from(sketch_start - 5) == expected != replay_from(sketch_start + 1)

@@ -82,7 +82,7 @@ def test_member_that_missed_epochs_replays_them_and_signs_only_open_ones(finishe
 
 def test_restarted_member_replays_only_the_window(finished_core):
     member = Member(finished_core, task_seconds=1).follow_epochs([199])
-    assert (min(member.results), member.list_signed_epochs()) == (64, [200, 201])
+    assert (min(member.results), member.list_signed_epochs()) == (65, [200, 201])
 
 
 def test_task_that_ends_after_its_epoch_is_finalized_is_not_signed(finished_core):
@@ -98,11 +98,11 @@ def test_member_that_cannot_replay_earns_credit_first_and_signs_after_a_window(
 ):
     founder = Member(finished_core, task_seconds=1).follow_epochs(range(197))
     member = Member(finished_core, task_seconds, has_history).follow_epochs(range(20, 197))
-    assert get_offset_age(64, group=0) == 0
-    assert set(member.results) >= set(range(64, 199))
+    assert get_offset_age(65) == 0
+    assert set(member.results) >= set(range(65, 199))
     for epoch, result in member.results.items():
         assert result.update.change_hash == founder.results[epoch].update.change_hash
-    assert member.list_signed_epochs() == list(range(64 + RESIDUAL_WINDOW_EPOCHS - 1, 199))
+    assert member.list_signed_epochs() == list(range(65 + RESIDUAL_WINDOW_EPOCHS - 1, 199))
 
 
 @pytest.mark.parametrize("has_finished", [False, True])

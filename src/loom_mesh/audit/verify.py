@@ -140,7 +140,7 @@ def replay_update(
         raise ValueError(f"{epoch=} has no merged update of {group=}; it has those of groups {merged_groups}")
     commitment, start_epochs = merged.commitments[group], merged.assignment.residual_start_epochs
     groups = [group] if commitment else merged_groups
-    epochs = range(min(find_sketch_start(epoch, item, start_epochs[item]) for item in groups), epoch + 1)
+    epochs = range(min(find_sketch_start(epoch, start_epochs[item]) for item in groups), epoch + 1)
 
     def list_groups(assignment: Assignment) -> set[int]:
         return {item for item in groups if start_epochs[item] <= assignment.epoch}

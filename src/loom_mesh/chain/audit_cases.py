@@ -129,7 +129,7 @@ def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> Au
 
 
 def find_replay_start(case: AuditCase) -> int:
-    return find_sketch_start(case.first_epoch, case.group, case.residual_start_epoch)
+    return find_sketch_start(case.first_epoch, case.residual_start_epoch)
 
 
 def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:

@@ -30,7 +30,7 @@ class MeshConfig(Struct, frozen=True, forbid_unknown_fields=True):
     # By default each era has the most groups that its registry can fill safely.
     group_count: Annotated[int, Meta(gt=0, le=256)] | None = None
     # Up to this many groups exchange whole sketches, and every node merges them. More groups merge in gossip rounds.
-    max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 4
+    max_direct_group_count: Annotated[int, Meta(ge=0, le=16)] = 3
     # Most groups that one gossip round joins.
     max_fan_in: Annotated[int, Meta(ge=2, le=16)] = 16
     # Epochs in flight. With 3, one trains while the previous one is exchanged and the one before it is finalized.

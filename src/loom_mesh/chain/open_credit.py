@@ -98,7 +98,7 @@ def add_commitments(state: ChainState, assignment: Assignment, commitments: Mapp
     """`commitments` are by group."""
     rows = {(row.run_prefix, row.group, row.first_epoch): row for row in state.open_tasks}
     for group, commitment in commitments.items():
-        key = CURRENT_RUN, group, find_change_start(assignment.epoch, group, assignment.residual_start_epochs[group])
+        key = CURRENT_RUN, group, find_change_start(assignment.epoch, assignment.residual_start_epochs[group])
         row = rows.get(key) or OpenTasks(*key, b"", b"")
         table = _unpack_table(_COMMITMENT, row.commitments) | {assignment.epoch - row.first_epoch: commitment}
         rows[key] = replace(row, commitments=_pack_table(_COMMITMENT, table))

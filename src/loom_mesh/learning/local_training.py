@@ -129,7 +129,7 @@ class MatrixTrainer:
         ]
         self._momentum, self._momentum_decay = self._offset, 0.0
         # The first gradient also decays and clears both sums, which saves a pass over them.
-        self._first_offset_decay = hyperparameters.offset_decay * bool(window.get_offset_age(task.epoch, task.group))
+        self._first_offset_decay = hyperparameters.offset_decay * bool(window.get_offset_age(task.epoch))
         self._offset_decay, self._error_decay = self._first_offset_decay, hyperparameters.residual_decay
         self._cleared_phases = schedule.get_first_columns(task.epoch - 1)[:, None] % window.RESIDUAL_WINDOW_EPOCHS
         self._damping = schedule.compute_damping_factors(hyperparameters.local_damping_variance)

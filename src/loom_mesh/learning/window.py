@@ -1,20 +1,20 @@
 """How far back a group's private state reaches. A replay that starts there with no residual gets the same bits."""
 
 RESIDUAL_WINDOW_EPOCHS = 128  # Each entry of a residual is cleared this often. A power of two.
-OFFSET_WINDOW_EPOCHS = 64  # A group's offset is cleared this often.
-_GROUP_STRIDE = 27  # Spreads the groups' resets over the window.
+# All offsets are cleared this often. Every second time, a default era starts and clears them anyway.
+OFFSET_WINDOW_EPOCHS = 64
 
 
-def get_offset_age(epoch: int, group: int) -> int:
-    """Return how many earlier tasks can be in the offset from which `group` starts its task of `epoch`."""
-    return (epoch + _GROUP_STRIDE * group) % OFFSET_WINDOW_EPOCHS
+def get_offset_age(epoch: int) -> int:
+    """Return how many earlier tasks can be in the offset from which a group starts its task of `epoch`."""
+    return (epoch - 1) % OFFSET_WINDOW_EPOCHS
 
 
-def find_change_start(epoch: int, group: int, residual_start_epoch: int) -> int:
+def find_change_start(epoch: int, residual_start_epoch: int) -> int:
     """Return the first epoch whose task affects the `change_hash` of `epoch`."""
-    return max(residual_start_epoch, epoch - get_offset_age(epoch, group))
+    return max(residual_start_epoch, epoch - get_offset_age(epoch))
 
 
-def find_sketch_start(epoch: int, group: int, residual_start_epoch: int) -> int:
+def find_sketch_start(epoch: int, residual_start_epoch: int) -> int:
     """Return the first epoch whose task affects the sketch and the residual of `epoch`."""
-    return find_change_start(epoch + 1 - RESIDUAL_WINDOW_EPOCHS, group, residual_start_epoch)
+    return find_change_start(epoch + 1 - RESIDUAL_WINDOW_EPOCHS, residual_start_epoch)

@@ -324,8 +324,8 @@ class Trainer:
             if finished and assignment.epoch <= finished.epoch:
                 continue
             reset_epoch = assignment.residual_start_epochs[group]
-            sketch_start = find_sketch_start(assignment.epoch, group, reset_epoch)
-            change_start = find_change_start(assignment.epoch, group, reset_epoch)
+            sketch_start = find_sketch_start(assignment.epoch, reset_epoch)
+            change_start = find_change_start(assignment.epoch, reset_epoch)
             options = [(change_start, change_start)]
             if self._local.node_id in assignment.era.get_attesters(group):
                 options.insert(0, (sketch_start, sketch_start))
@@ -334,7 +334,7 @@ class Trainer:
                 options.insert(0, (finished.first_epoch, finished.epoch + 1))
             for first_epoch, epoch in options:
                 if self._can_catch_up(epoch, assignment, is_continued=first_epoch < epoch):
-                    return _Step(first_epoch, epoch, group, first_epoch <= find_sketch_start(epoch, group, reset_epoch))
+                    return _Step(first_epoch, epoch, group, first_epoch <= find_sketch_start(epoch, reset_epoch))
         return None
 
     def _can_catch_up(self, epoch: int, target: Assignment, is_continued: bool) -> bool:

@@ -244,7 +244,7 @@ class Archive:
         for base_epoch in list_audit_base_epochs(tip.state, self.rules.genesis.config.mesh):
             retained.update([epoch for epoch in stored if epoch <= base_epoch][-1:])
         assignment = tip.state.assignments[0]  # After a restart, the trainer replays its group's residual.
-        starts = [find_sketch_start(assignment.epoch, *item) for item in enumerate(assignment.residual_start_epochs)]
+        starts = [find_sketch_start(assignment.epoch, item) for item in assignment.residual_start_epochs]
         retained.update([epoch for epoch in stored if epoch <= min(starts) - depth][-1:])
         # The oldest retained snapshot may precede the latest adoption.
         adoptions = filter(None, (find_upcoming_adoption(tip.state), tip.state.controls.adoption))

@@ -34,7 +34,7 @@ class HashLearner:
 
     def compute_update(self, base: Checkpoint, task: Task, residual: Residual | None) -> Update:
         changes, settings = residual.tensors["changes"] if residual else b"", task.settings
-        offset = changes[-DIGEST_BYTES:] if window.get_offset_age(task.epoch, task.group) else b""
+        offset = changes[-DIGEST_BYTES:] if window.get_offset_age(task.epoch) else b""
         change_hash = hash_values(
             "change", base.tensors["digest"].tobytes(), task.batch_seed, task.group, settings, offset
         )
