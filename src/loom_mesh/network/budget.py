@@ -95,6 +95,7 @@ class TrafficBudget:
         self._is_needed = False  # See `accept_all_votes`.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
+        self.message_bytes: Counter[tuple[str, type, TrafficAccount]] = Counter()  # For the log. By direction too.
         for account, byte_count in self._reservations.values():
             self._spent_bytes[account] += byte_count
 
@@ -141,6 +142,19 @@ class TrafficBudget:
 
     def count_window_bytes(self) -> int:
         return self._count_sent_bytes() + self._counters.received_bytes - self._start_received_bytes
+
+    def describe_window(self) -> dict[str, object]:
+        """`sent` and `received` are totals. What the items of `messages` leave of them is the transport's own."""
+        items = self.message_bytes.most_common()
+        return {
+            "sent": self._count_sent_bytes(),
+            "received": self._counters.received_bytes - self._start_received_bytes,
+            "excluded": self._excluded_bytes,
+            "limit": self._window_limit_bytes,
+            "lag": self.lag_epoch_count,
+            "exposure": self.voter_exposure_bytes + self.other_exposure_bytes,
+            "messages": {f"{side} {kind.__name__} {account.name}": count for (side, kind, account), count in items},
+        }
 
     def find_closed_account(self) -> TrafficAccount | None:
         """Return the first account for which peers get no credit. They get none for any later one either."""

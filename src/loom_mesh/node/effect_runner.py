@@ -77,6 +77,7 @@ class EffectRunner:
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
             is_skipped = receiver == local.node_id or transport.is_throttled(peer.transport_key, credit_account)
             if not is_skipped and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
+                transport.budget.message_bytes["sent", type(effect.message), account] += byte_count
                 transport.send_message(
                     peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
                 )

@@ -8,9 +8,13 @@ from typing import Any, TypeAlias, TypeVar, get_args
 from loom_mesh.membership.banned_senders import BannedSenderFilter
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
+from loom_mesh.network.limits import MIN_DATAGRAM_BYTES
 from loom_mesh.network.messages import Message, Poll, decode_message
+from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.services import Services
 from loom_mesh.overlay.effects import IgnoreSender
+
+_HEADER_BYTES = compute_wire_bytes(0, MIN_DATAGRAM_BYTES)
 
 Sender = TypeVar("Sender")
 RoutedMessage = TypeVar("RoutedMessage")
@@ -79,7 +83,8 @@ class MessageRouter:
                 if isinstance(message, Poll):  # It may have been offline during its ban.
                     services.tickets.send_refusal(peer)
                 return
-            services.transport.record_request(key, route.get_account(message))
+            services.transport.record_request(key, account := route.get_account(message))
+            services.transport.budget.message_bytes["received", type(message), account] += len(payload) + _HEADER_BYTES
         for receive_message in route.receivers:
             receive_message(peer, message)
 
