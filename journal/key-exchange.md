@@ -59,6 +59,28 @@ checkpoint 0, not 99: epoch 1 takes 14 to 16 s with 96, and 17 to 30 s with 48. 
 A lookup inside the initiation would cost the directory node 266 bytes (calculated), against 384 after a handshake and 212 without one.
 It has the same weakness as a lookup under static keys, so I took the cheaper one. [Path costs](path-costs.md) has the other figures.
 
+## Lookups keep the static keys
+
+A first datagram to a node that is known only by its static key can be decrypted with that key's secret, whatever the pattern. All bytes are calculated, for the directory node, which now pays 212.
+
+| Option | Bytes | Protects against |
+|---|---|---|
+| A one-way Noise K message | 244 | The requester's stolen secret only |
+| The lookup inside a KK initiation | 266 | The same, and the directory's for the reply |
+| K with a prekey in the directory's signed record | 244, and 32 per record | Both. But founders are known from the genesis, without a record, and each restart outdates the prekey |
+| Forwarding by the requester's own directory node, over sessions | About 350, on two nodes | Both, once 800 public nodes hold sessions with each other: 0.9 kB per epoch |
+| A handshake first | 384 | Both. It broke the cap, as above |
+
+In the first 12 epochs of 256 simulated nodes, each opened three paths per epoch. With a lookup for each, a public node would pay 0.5 kB per epoch for the first
+option, and 2.6 kB for the last. Failed views open several times as many.
+
+None was built, since the tests in `tests/network/test_neighbors.py` show how little a thief gains:
+
+- **Decryption** yields the target's key prefix and the addresses of both. The next datagrams show that prefix and the public addresses in the clear, and the stolen key may
+  look up any address itself. Only the private addresses behind the routers are new.
+- **A forged reply** misdirects no message. A public record needs its owner's signature, and any other causes an empty datagram with a short hop limit. The requester asks again.
+- **A forged lookup** makes the directory send a `Connect`, which the holder of that directory's key can send anyway. A handshake then authenticates both sides.
+
 ## Remaining
 
 - A stolen secret decrypts and forges the lookups that had no session, and a ticket in a repeated initiation. A restarted node accepts

@@ -4,7 +4,7 @@
 commitment with another sketch, and [only the first epochs of an era were checked](bugs/audit-misses-forged-slice.md).
 
 **Design.** Merges are stateless and their inputs are attested, so one merge can be checked alone. Its statement has the Merkle root
-of its inputs' statements. The next beacon samples at most one merge per block, and its group serves the inputs. A valid verdict
+of its inputs' statements. A later beacon samples at most one merge per block, and its group serves the inputs. A valid verdict
 lists the sketches' hashes, which anyone can check against the manifest, and the audit of a group's run compares them with its replay.
 
 ## Options
@@ -57,5 +57,36 @@ With `audit_fraction = p` and `m` merges per block, one forged merge is sampled 
 is sampled with 57% at `p = 0.01` and three merges, and with 17% at the 14 merges of 4,000 nodes. One that forges every sketch under true commitments is
 found with nearly `p` with one round, and a single such sketch with `p * p / m` (calculated). `loom verify` finds all of them.
 
-The leader of the next block knows the sample first, and can withhold its block, whose successor draws again. A group that forges only before
-hostile leaders is thus sampled with `p * p / m` (calculated). A fix needs a beacon that no single leader can withhold, such as a threshold signature.
+## A leader that withholds the sampling block
+
+A leader knows the sample first, and can withhold its block, whose successor draws again. The next block sampled, and its leader is known four
+blocks ahead. So a group that forged only before hostile leaders was sampled with about `p * p / m`. The same held for the last epochs of a run.
+I had concluded that only a threshold beacon helps. But the veto is worth little unless the forger knows beforehand that it has one.
+
+| Option | Outcome |
+|---|---|
+| After a failed view, sample one merge for certain | `p / m / m`, and a tenth of all epochs fail a view anyway (calculated) |
+| After a failed view, sample all merges | Restores `p / m`, with 1.4 cases per epoch at 4,000 nodes instead of 0.01 (calculated) |
+| Add the skipped beacon values to the sample | Nobody knows a withheld value |
+| Each node samples with its own signature, and reports a hit | No veto at all, for one BLS signature per node and epoch, and a new operation. Not built |
+| **Sample seven blocks later** | No bytes. That leader follows from the beacon of three blocks after the merge |
+
+On the real state transition, with 3 hostile nodes of 16, `p = 0.3` and 3,000 blocks, the group forged only when the next leader was hostile. Before, 17 of 214
+forgeries were sampled (8%), and now 74 of 247 (30%). A coalition that leads a share `c` of the views still escapes that share of the samples. It knows the
+sampling leader only if it leads three blocks in a row, and that leader is then its own in `c ** 4` of all epochs, one in 10,000 at a tenth (calculated).
+
+Mergers keep the inputs of six more epochs. A run ends at least seven blocks after its last task, not four. An upgrade or migration leaves its last seven blocks unsampled, not one.
+
+## Mergers that have left
+
+A case without a verdict raised an alarm even if no holder of its inputs remained. That needs tiny groups: with one node each, 30% churn an hour and epochs
+of 42 s, it is 5% of the sampled merges, and was 3% before the delay above (calculated, with a tenth of silent auditors).
+
+| Option | Outcome |
+|---|---|
+| A leaver hands its inputs over, or waits for the case | Does nothing for a crash. It would send the inputs of seven merges, of which 0.5% get sampled |
+| Fetch the inputs from the groups that produced them | Needs all of those groups, and as much storage again |
+| No alarm if `threshold` members have left | A captured group's signers could leave, and end its alarm |
+| **No alarm if at most a third of the group remains; the state lists the epoch** | The rest could all be hostile, or have missed the merge. Captors of a large group cannot make its honest members leave |
+
+Captors who are two thirds of their group can still leave. The status then names the epoch as unaudited, and they have lost their roles. Neither outcome bans anybody.

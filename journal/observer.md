@@ -15,7 +15,9 @@ One dashboard showed the loss of epoch 8 at epoch 119. All figures are from real
 - The first rule for "caught up" was a lag of at most two epochs. At four epochs a second on shared cores, an observer stayed 7 to 12 behind and never showed a loss.
   It is now caught up once it has reached an epoch that a source recently called its latest.
 - A timeout per socket operation let a source prolong a response without end. Every API request now needs 10 kB/s beyond its timeout, and a source that fails
-  slowly is demoted for nine times the lost time. **A source that sends a large false response at just above that rate still delays the others,** for hours at the 256 MB limit of a state. The status then says that the data is stale.
+  slowly is demoted for nine times the lost time. A large false response at just above that rate still delayed the others for seven hours at the 256 MB limit of a state.
+  With several sources, each step now has three usual epochs, plus the time to rebuild a checkpoint. That doubles when a source that has exceeded it has another turn, and progress resets it.
+  Each source has its own partial file of weights. With one file, a liar's first bytes failed an honest source's download, and got that source demoted.
 - Old entries are stored only if their last hash is proved against the tip, since departed keys can certify a branch.
 - It follows no successor. Anyone can create a migration's genesis, and an upgrade needs another release anyway.
 

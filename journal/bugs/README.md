@@ -265,6 +265,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 ## Verification, export and clients
 
+- [Seven leads that gave a wrong or misleading result](misleading-commands.md)
 - [An altered export passed `verify --model`](altered-export-verifies.md)
 - [A source could roll a client back](claimed-latest-epoch.md)
 - [The client left a partial file after each interruption](client-partial-files.md)

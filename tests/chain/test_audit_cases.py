@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from loom_mesh.chain import audit_cases
 from loom_mesh.chain.audit_cases import MAX_DRAW_COUNT, MAX_PENDING_CASES, MIN_DEADLINE_EPOCHS, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.records import Verdict
 from tests.chain.test_credit_and_bans import create_receipt
@@ -79,14 +80,15 @@ def test_pending_merges_leave_the_limit_of_pending_runs_unchanged(create_chain):
 
 
 def run_with_churn(chain, epoch_seconds, epoch_count):
-    """Replace 30% of the nodes per hour. A tenth of them is silent."""
+    """Replace 30% of the nodes per hour. A tenth of them is silent. Only a merger can supply the inputs."""
     generator, node_count = random.Random(0), len(chain.keys)
     keys = {key.public_key: key for key in chain.keys}
     silent_keys = set(list(keys)[::10])
     for _ in range(epoch_count):
         state, operations = chain.state, []
         for case in state.audits.pending:
-            for node_id in case.auditors:
+            has_inputs = not (case.merge_role and set(case.members[: case.merger_count]).isdisjoint(state.registry))
+            for node_id in case.auditors * has_inputs:
                 if chain.keys[node_id].public_key not in silent_keys:
                     operations.append(create_approval(chain, case, node_id))
         members = sorted(set(state.registry) & set(state.assignments[-1].registry))
@@ -107,6 +109,14 @@ def test_silent_auditors_and_churn_drop_no_merge(create_chain, epoch_seconds):
     chain = create_chain(256, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
     run_with_churn(chain, epoch_seconds, 400)
     assert chain.state.audits.passed_count >= 350 and chain.state.audits.dropped_count == 0
+
+
+def test_churn_in_groups_of_one_node_raises_no_alarm(create_chain, monkeypatch):
+    monkeypatch.setattr(audit_cases, "_sample_runs", lambda *_: [])  # Those of 64 groups would exceed their limit.
+    chain = create_chain(64, max_hostile_fraction=0.0, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
+    run_with_churn(chain, 42, 400)
+    audits = chain.state.audits
+    assert audits.passed_count >= 300 and audits.abandoned_epochs and audits.dropped_count == 0
 
 
 @pytest.mark.parametrize("is_merge", [True, False], ids=["merge", "run"])
@@ -131,7 +141,7 @@ def test_leaders_that_withhold_their_blocks_do_not_hide_forgeries(create_chain, 
         sampled_epochs |= list_sampled_forgeries(view)
         owed = [(case, node_id) for case in state.audits.pending for node_id in case.auditors]
         chain.append_block(*(create_approval(chain, *item) for item in owed), view=view)
-    assert len(forged_epochs) >= 50 and len(sampled_epochs) >= 0.55 * audit_fraction * len(forged_epochs)
+    assert len(sampled_epochs) >= 0.55 * audit_fraction * len(forged_epochs) > 5
 
 
 def test_run_finishes_only_once_its_last_task_is_sampled(create_chain):

@@ -1,8 +1,15 @@
 """The opening of declared paths, and what it costs to keep them open."""
 
-import pytest
+import copy
 
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE
 from loom_mesh.network import lookup_datagrams
+from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.interface import Peer, Priority
+from loom_mesh.network.path_messages import AddressRecord, LookupReply, NodeAddresses
 from loom_mesh.network.paths import LEASE_SECONDS, MAPPING_SECONDS
 from tests.network.test_connectivity import (
     BYSTANDER_ADDRESS,
@@ -169,6 +176,30 @@ def test_lookup_takes_a_handshake_after_three_were_ignored(network):
         directory.endpoint._sessions.open_session(requester.key).received_lookup_timestamp = 10**6
     finalize_epochs(network)
     assert any(is_delivered(requester, target, byte_count=100) for _ in range(3))
+
+
+def test_eavesdropper_learns_the_target_of_a_lookup_without_any_secret(network):
+    """So a stolen secret that decrypts the lookup adds only the requester's private address."""
+    requester, target = start_strangers(network)
+    assert is_delivered(requester, target, byte_count=0)
+    packets = [packet for packet in network.packets if packet.destination[0] == requester.addressing.ipv4_host]
+    assert any(packet.data[1:5] == target.key[:4] for packet in packets)
+
+
+@pytest.mark.parametrize("reachability", [PUNCHABLE, PUBLIC])
+def test_lookup_reply_that_a_stolen_secret_has_forged_misdirects_no_message(network, reachability):
+    requester, target = start_strangers(network)
+    addresses = NodeAddresses(pack_address(BYSTANDER_ADDRESS))
+    record = AddressRecord(target.key[:4], 2**31, reachability, addresses)
+    record = replace(record, signature=requester.endpoint.address_book.key.sign_message(b"") * (reachability == PUBLIC))
+    requester.endpoint.send_message(Peer(target.key), b"", Priority.CONTROL)
+    for directory in list_directory_hosts(network, target)[:4]:
+        session = copy.copy(directory.endpoint._sessions.open_session(requester.key))
+        data = lookup_datagrams.encode_lookup(session, LookupReply(target.key[:4], record), 10**6)
+        requester.endpoint.receive_datagram(data, BYSTANDER_ADDRESS)
+    assert not any(session.path.pending_lookups for session in requester.endpoint._sessions)
+    assert any(is_delivered(requester, target, byte_count=100) for _ in range(3))
+    assert {packet.data for packet in network.packets if packet.destination == BYSTANDER_ADDRESS} <= {b""}
 
 
 def test_stolen_secret_does_not_decrypt_a_lookup_without_a_session(network, request):
