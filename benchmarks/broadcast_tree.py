@@ -60,7 +60,10 @@ class Mesh:
         return BroadcastTrees(list(self.profiles), classes, rates / RATE, self.keys, self.aggregators, absent_nodes)
 
     def create_local_state(self, node):
-        key, state = SimpleNamespace(transport_secret=node.to_bytes(32)), SimpleNamespace(epoch=self.epoch)
+        key, state = (
+            SimpleNamespace(transport_secret=node.to_bytes(32)),
+            SimpleNamespace(epoch=self.epoch, assignments=()),
+        )
         return SimpleNamespace(node_id=node, timing=TIMING, plan=PLAN, key=key, state=state)
 
     def run_event(self, node, handler, *arguments):

@@ -1,5 +1,6 @@
 """Rates, priorities and queue bounds."""
 
+import itertools
 import math
 import random
 
@@ -7,6 +8,7 @@ import pytest
 
 from loom_mesh.chain.reachability import PUBLIC
 from loom_mesh.network import congestion
+from loom_mesh.network.bundles import MAX_MESSAGE_COUNT, join_payloads, split_payload
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.paths import MAX_WAIT_SECONDS
 from loom_mesh.network.rate_control import TIMER_SLACK_SECONDS
@@ -94,3 +96,21 @@ def test_path_is_retried_after_its_waiting_messages_have_overflowed(network):
     assert sender.endpoint._paths.waiting_bytes
     network.advance_time(2 * MAX_WAIT_SECONDS)
     assert not sender.endpoint._paths.waiting_bytes
+
+
+def test_gossip_for_one_peer_shares_datagrams_and_keeps_its_order(network):
+    sender, receivers = network.add_host(), [network.add_host(), network.add_host()]
+    for receiver in receivers:
+        sender.endpoint.send_message(receiver.peer, b"first", Priority.CONTROL)
+    network.advance_time(10)
+    packet_count, payloads = len(network.packets), [bytes([index]) * 90 for index in range(10)]
+    for payload, receiver in itertools.product(payloads, receivers):
+        sender.endpoint.send_message(receiver.peer, payload, Priority.GOSSIP)
+    network.advance_time(10)
+    assert [receiver.payloads[1:] for receiver in receivers] == [payloads] * 2
+    assert len(network.packets) - packet_count == 4 and not sender.endpoint.get_queued_bytes(Priority.BACKGROUND)
+
+
+@pytest.mark.parametrize("payload", [join_payloads([b"a"] * (MAX_MESSAGE_COUNT + 1)), join_payloads([b"abc"])[:-1]])
+def test_malformed_bundle_stays_one_message(payload):
+    assert split_payload(payload) == [payload]

@@ -38,7 +38,7 @@ class Line:
             self.nodes[receiver].handle_operation(message.operation)
 
     def publish_body(self, body, known):
-        self.nodes[0].list_known_operations = lambda: known
+        self.nodes[0].list_known_operations = self.nodes[0].list_spread_operations = lambda: known
         self.nodes[0].provide_body(1, 0, lambda _: body)
         self.send_outline(hash_body(body), self.nodes[0].get_outline(hash_body(body)))
 
@@ -89,7 +89,7 @@ def test_outline_of_an_oversized_or_different_body_gives_none(create_line, named
 
 def test_requests_of_strangers_are_bounded_and_do_not_starve_a_child(create_line):
     line, body = create_line(40), PRESENCES[:15]
-    line.nodes[0].list_known_operations = lambda: body
+    line.nodes[0].list_known_operations = line.nodes[0].list_spread_operations = lambda: body
     line.nodes[0].provide_body(1, 0, lambda _: body)
     request = BodyRequest(line.nodes[0].get_outline(hash_body(body)))
     for sender in [*range(10, 40)] * 3 + [1]:

@@ -33,7 +33,7 @@ class BroadcastMesh:
         classes = [PUBLIC] * relay_count + [OUTBOUND_ONLY] * leaf_count + [PUNCHABLE] * punchable_count
         self.profiles = dict(enumerate(map(Profile, classes)))
         self.network = create_network(len(classes), self.deliver_message)
-        self.epoch, self.reached_nodes = 0, set()
+        self.epoch, self.reached_nodes, self.assignments = 0, set(), []
         self.draw_keys(b"first")
         self.trees = self.create_trees()
         self.broadcasts = [
@@ -59,7 +59,7 @@ class BroadcastMesh:
         key = SimpleNamespace(transport_secret=node_id.to_bytes(32))
         return self.network.create_local_state(
             node_id,
-            state=SimpleNamespace(epoch=self.epoch),
+            state=SimpleNamespace(epoch=self.epoch, assignments=self.assignments),
             key=key,
             plan=SimpleNamespace(body_bytes=1200, datagram_bytes=1280),
         )
@@ -188,3 +188,20 @@ def test_edges_change_slowly_under_churn_and_every_node_draws_new_ones(create_me
         first_edges
     )
     assert len({node for node, _ in mesh.list_edges() - first_edges}) > 150
+
+
+@pytest.mark.parametrize("nodes", [range(100, 180), range(180, 500)])
+def test_template_of_a_scheduled_leader_skips_the_climb_on_declared_paths(create_mesh, nodes):
+    mesh = create_mesh(100, 80, 320)
+    leader = max(nodes, key=mesh.tree.get_arrival_time)
+    mesh.assignments = [SimpleNamespace(leader=leader)]
+    mesh.run_epoch(origin=1)
+    declared = [effect.current for effect in mesh.network.other_effects[-500:]]
+    assert mesh.run_epoch(leader, is_template=True) == 500
+    copies = [
+        (sender, receiver) for sender, receiver, item in mesh.network.sent_messages if type(item) is BlockTemplate
+    ]
+    first_senders = [next(sender for sender, receiver in copies if receiver == root) for root in mesh.tree.roots]
+    assert all(sender == leader or (leader, sender) in copies for sender in first_senders)
+    assert all(receiver in declared[sender] or sender in declared[receiver] for sender, receiver in copies)
+    assert len(copies) <= 1.05 * 500

@@ -44,7 +44,7 @@ from loom_mesh.membership.pool import (
     needs_prompt_credit,
     sort_by_priority,
 )
-from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weight
+from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weight, is_routine
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
@@ -65,9 +65,11 @@ MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
-ANNOUNCEMENT_DELAY_EPOCHS = 0.7  # To the subscribers, so that they get about one announcement per epoch.
+ANNOUNCEMENT_DELAY_EPOCHS = 0.5  # To the subscribers, so that they get few announcements.
+BUNDLE_DELAY_SHARE = 0.5  # Of a descent. A root holds operations this long, so that they share datagrams.
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
-MAX_SPREAD_EPOCHS = 0.5  # Bounds the time for which a leader holds an operation before it names it.
+# They bound the time for which a leader holds an operation before it names it.
+MAX_SPREAD_EPOCHS, PROMPT_SPREAD_EPOCHS = 0.75, 0.5
 SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
 
 RemovalOperation = Attendance | Absence | Departure  # They lower the quorum, so they have quotas of their own.
@@ -80,6 +82,7 @@ class _Forwarded:
     epoch: int
     time: float
     is_climbing: bool
+    is_urgent: bool
     holders: set[int | None]  # The peers that have sent, received or announced it.
     informed: set[int] = field(default_factory=set)  # They got its id, and may request it once.
 
@@ -112,6 +115,11 @@ def _classify_operation(state: ChainState, operation: Operation) -> Hashable:
     return REDUNDANT_CLASS if is_redundant_presence(state, operation) else type(operation)
 
 
+def _is_urgent(state: ChainState, operation: Operation) -> bool:
+    """The operations that keep a quorum must also pass an uplink that consensus fills."""
+    return isinstance(operation, QuorumOperation) and not is_routine(state, operation)
+
+
 class OperationGossip:
     def __init__(
         self,
@@ -125,6 +133,7 @@ class OperationGossip:
         self._outbox, self._local, self._broadcast, self._timers = outbox, local, broadcast, Timers(outbox)
         self._get_pending_state, self._random = get_pending_state, generator
         self._forwarded: dict[bytes, _Forwarded] = {}  # By id.
+        self._delayed: list[_Forwarded] = []  # At a root, for the next bundle.
         self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
         self._scheme = FailureCounter(local.rules.scheme)
         self._pending: _Pending | None = None  # Computed on demand.
@@ -174,18 +183,23 @@ class OperationGossip:
         waiting = (operation for _, operation in self._waiting.iterate_operations())
         return [*(item.operation for item in self._forwarded.values()), *waiting]
 
+    def list_spread_operations(self) -> list[Operation]:
+        """Return those that nearly all nodes hold. The urgent ones travel faster, and in a small mesh never wait."""
+        timing, state, now = self._local.timing, self._local.state, self._outbox.time()
+        max_age = (PROMPT_SPREAD_EPOCHS if needs_prompt_credit(state) else MAX_SPREAD_EPOCHS) * timing.epoch_seconds
+        age, urgent_age = min(max_age, 2 * self._get_phase_seconds()), min(max_age, self._get_descent_seconds())
+        items = self._forwarded.values()
+        return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]
+
     def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
-        """Voters would have to request an operation that has not spread yet, which only the quorum's are worth."""
-        min_age = min(self._get_announcement_age(False), MAX_SPREAD_EPOCHS * self._local.timing.epoch_seconds)
-        max_time, pool = self._outbox.time() - min_age, OperationPool()
+        """An operation that has not spread yet lengthens the outline, which only the quorum's are worth."""
+        pool, spread = OperationPool(), self.list_spread_operations()
         for sender_key, operation in self._waiting.iterate_operations():
-            if isinstance(operation, QuorumOperation):
+            if _is_urgent(state, operation):
                 pool.add_operation(sender_key, operation)
         pool.shuffle_senders(self._random)
-        items = self._forwarded.values()
-        spread = [
-            item.operation for item in items if item.time <= max_time or isinstance(item.operation, QuorumOperation)
-        ]
+        operations = (item.operation for item in self._forwarded.values())
+        spread += (item for item in operations if _classify_operation(state, item) == SUSPECT_CLASS)
         self._random.shuffle(spread)
         spread += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
         return pool.select_body(self._local.rules, state, declarations, spread)
@@ -287,10 +301,11 @@ class OperationGossip:
             pending_ids, failure_count = self._get_pending().operation_ids, self._scheme.failure_count
             if operation_id in pending_ids if known else self._apply_operation(sender_key, operation):
                 pending_ids.add(operation_id)
-                item = _Forwarded(operation, len(data), local.state.epoch, self._outbox.time(), is_climbing, {sender})
+                now, is_urgent = self._outbox.time(), _is_urgent(self._get_pending_state(), operation)
+                item = _Forwarded(operation, len(data), local.state.epoch, now, is_climbing, is_urgent, {sender})
                 self._charge_quotas(item)
-                is_urgent = operation_class == SUSPECT_CLASS and sender == local.node_id
-                self._spread_operation(operation_id, item, sender, is_urgent)
+                is_suspect = operation_class == SUSPECT_CLASS and sender == local.node_id
+                self._spread_operation(operation_id, item, sender, is_suspect)
             elif self._scheme.failure_count > failure_count and sender != local.node_id:
                 self._forgers.add(sender_key)
                 self._waiting.remove_sender(sender_key)
@@ -316,17 +331,27 @@ class OperationGossip:
             item.is_climbing = True
             self._schedule_announcements([True])
 
-    def _spread_operation(self, operation_id: bytes, item: _Forwarded, sender: int | None, is_urgent: bool) -> None:
+    def _spread_operation(self, operation_id: bytes, item: _Forwarded, sender: int | None, is_suspect: bool) -> None:
         neighbors = self._get_neighbors()
         item.holders.update(node for node, ids in self._offers.items() if operation_id in ids)
         self._forwarded[operation_id] = item
         if item.is_climbing:
-            self._push_operation(item, neighbors.parents, is_urgent)
-        if self._has_upload_room():
+            self._push_operation(item, neighbors.parents, is_suspect)
+        is_delayed = self._local.node_id in neighbors.roots and not item.is_urgent
+        if is_delayed and (delay := BUNDLE_DELAY_SHARE * self._get_descent_seconds()):
+            self._delayed.append(item)
+            self._timers.schedule("bundle", delay, self._push_delayed_operations)
+        elif self._has_upload_room():
             self._push_operation(item, neighbors.children)
         if sender is not None:
             self._broadcast.record_operation(sender, operation_id in self._request_deadlines)
         self._schedule_announcements()
+
+    def _push_delayed_operations(self) -> None:
+        items, self._delayed = self._delayed, []
+        for item in items:
+            if self._has_upload_room():
+                self._push_operation(item, self._get_neighbors().children)
 
     def _has_recent_version(self, operation: Operation) -> bool:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
@@ -342,29 +367,32 @@ class OperationGossip:
             if get_subject(item) == subject
         )
 
-    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], is_urgent: bool = False) -> None:
-        """The operations that keep a quorum must also pass an uplink that consensus fills."""
-        priority = Priority.CONTROL if isinstance(item.operation, QuorumOperation) else Priority.GOSSIP
+    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], is_suspect: bool = False) -> None:
+        """`is_suspect`: the operation cancels this node's own misses."""
+        priority = Priority.LIVENESS if is_suspect else Priority.CONTROL if item.is_urgent else Priority.GOSSIP
         receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
         item.holders.update(receivers)
         self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count)
-        self._outbox.send_message(
-            receivers, message, TrafficAccount.MEMBERSHIP, Priority.LIVENESS if is_urgent else priority
-        )
+        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP, priority)
 
-    def _get_announcement_age(self, is_upward: bool) -> float:
-        """By then, a source has usually received the operation from a root, and a subscriber from its parent."""
-        return (1 if is_upward else 2) * self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
+    def _get_phase_seconds(self) -> float:
+        """An operation is announced at this age, by which the neighbors usually have it from their parents."""
+        return self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
+
+    def _get_descent_seconds(self) -> float:
+        """Return the time for the levels that the tree of a small mesh lacks."""
+        timing = self._local.timing
+        return 0 if needs_prompt_credit(self._local.state) else self._get_phase_seconds() - 2 * timing.hop_seconds
 
     def _schedule_announcements(self, directions: Iterable[bool] = (True, False)) -> None:
         for is_upward in directions if self._forwarded else ():
             batch_seconds = 0 if is_upward else ANNOUNCEMENT_DELAY_EPOCHS * self._local.timing.epoch_seconds
             send = functools.partial(self._send_announcements, is_upward)
-            self._timers.schedule(is_upward, max(batch_seconds, self._get_announcement_age(is_upward)), send)
+            self._timers.schedule(is_upward, max(batch_seconds, self._get_phase_seconds()), send)
 
     def _send_announcements(self, is_upward: bool) -> None:
         neighbors = self._get_neighbors()
-        max_time = self._outbox.time() - AGE_TOLERANCE * self._get_announcement_age(is_upward)
+        max_time = self._outbox.time() - AGE_TOLERANCE * self._get_phase_seconds()
         node_ids = neighbors.sources if is_upward else (*neighbors.subscribers, *neighbors.substitutes)
         items = {key: item for key, item in self._forwarded.items() if item.is_climbing or not is_upward}
         if any(item.time > max_time for item in items.values()):

@@ -11,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 import msgspec
 
 from loom_mesh.chain.reachability import Reachability
-from loom_mesh.network import lookup_datagrams, wire
+from loom_mesh.network import bundles, lookup_datagrams, wire
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherSuite
@@ -350,7 +350,8 @@ class Endpoint:
             self.budget.exclude_dropped(byte_count)
         self._paths.release_messages(session)
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
-            self._deliver_payload(session, payload)
+            for item in bundles.split_payload(payload):
+                self._deliver_payload(session, item)
         self._flow_control.end_datagram()
 
     def _handle_credit(self, session: Session, closed_account: int | None) -> None:

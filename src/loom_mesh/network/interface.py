@@ -56,7 +56,7 @@ class Priority(IntEnum):
 
     LIVENESS = 0  # Cancels this node's eviction. On a slow uplink, relayed control messages can queue for epochs.
     CONTROL = 1
-    GOSSIP = 2  # Operations, which no vote should wait for.
+    GOSSIP = 2  # Operations, which no vote should wait for. Those for one peer share datagrams.
     URGENT = 3
     BULK = 4
     PREFETCH = 5

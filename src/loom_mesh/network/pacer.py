@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
+from loom_mesh.network import bundles
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Address, Clock, Priority, Timer
 from loom_mesh.network.limits import TransportLimits
@@ -20,6 +21,7 @@ from loom_mesh.network.wire import Kind, compute_overhead_bytes, count_fragments
 _MIN_TIMER_SECONDS = 0.002  # Fast links send several datagrams per wake-up.
 _MAX_LEAD_SECONDS = 1.4  # What leaves early waits in the router, where no priority applies and no timeout sees it.
 _MAX_QUEUED_MESSAGES = 16_384
+_MAX_BUNDLING_DISTANCE = 32  # In queued messages.
 
 
 @dataclass(slots=True, eq=False)
@@ -31,6 +33,7 @@ class OutboundMessage:
     tag: Hashable
     address: Address = ("", 0)
     fragment_count: int = 1
+    max_datagram_bytes: int = 0
     overhead_bytes: int = 0  # Per datagram, at IP level.
     sequence: int | None = None  # Allocated when the first fragment leaves, so that numbers rise in that order.
     next_index: int = 0
@@ -46,6 +49,7 @@ class OutboundMessage:
 
     def set_route(self, address: Address, datagram_bytes: int) -> None:
         self.address, self.overhead_bytes = address, get_ip_header_bytes(address)
+        self.max_datagram_bytes = datagram_bytes
         if self.kind is not Kind.HANDSHAKE:  # Its payload is the whole datagram.
             self.fragment_count = count_fragments(len(self.payload), datagram_bytes)
             self.overhead_bytes += compute_overhead_bytes(self.fragment_count)
@@ -84,7 +88,9 @@ class Pacer:
 
     def queue_message(self, message: OutboundMessage) -> None:
         """Append a message. A full queue drops its oldest messages, which are the most likely to be obsolete."""
-        queue = self._queues[message.priority]
+        queue, is_gossip = self._queues[message.priority], message.priority == Priority.GOSSIP
+        if is_gossip and self._try_bundle_message(message):
+            return
         queue.append(message)
         self._add_queued_bytes(message, message.get_wire_bytes())
         while len(queue) > 1 and (
@@ -92,7 +98,24 @@ class Pacer:
         ):
             self._clear_message(queue.popleft())
             self.overflow_count += 1
-        self.send_due_datagrams()
+        if not is_gossip:
+            self.send_due_datagrams()
+        elif not self._is_closed:  # The current event may add further messages to its datagram.
+            self._set_timer(self._clock.time(), self._clock.time())
+
+    def _try_bundle_message(self, message: OutboundMessage) -> bool:
+        """Append `message` to the latest one for its peer, if that still waits and has room."""
+        recent = itertools.islice(reversed(self._queues[message.priority]), _MAX_BUNDLING_DISTANCE)
+        last = next((item for item in recent if item.session is message.session), None)
+        if last is None or last.next_index or (last.tag, last.account) != (message.tag, message.account):
+            return False
+        payloads = [*bundles.split_payload(last.payload), *bundles.split_payload(message.payload)]
+        payload = bundles.join_payloads(payloads)
+        if len(payloads) > bundles.MAX_MESSAGE_COUNT or count_fragments(len(payload), last.max_datagram_bytes) > 1:
+            return False
+        self._add_queued_bytes(last, len(payload) - len(last.payload))
+        last.payload = payload
+        return True
 
     def queue_repairs(self, message: OutboundMessage, indices: list[int]) -> None:
         """Resend fragments ahead of the other messages of the same priority."""

@@ -15,6 +15,7 @@ from loom_mesh.chain.records import Body, Operation
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import (
     MAX_OPERATION_ID_COUNT,
     OPERATION_ID_BYTES,
@@ -81,6 +82,7 @@ class BodyTransfer:
         self._bodies: dict[tuple[int, bytes, Outline], _NamedBody] = {}
         self._failed_holders: set[int] = set()  # They have left the latest request to them unanswered.
         self.list_known_operations: Callable[[], Iterable[Operation]] = tuple
+        self.list_spread_operations: Callable[[], Iterable[Operation]] = tuple  # An outline contains the others whole.
 
     def handle_finalization(self, local: LocalState) -> None:
         """The bodies of the finalized epoch are still served."""
@@ -106,7 +108,7 @@ class BodyTransfer:
         for item in self._bodies.values():
             if (item.epoch, item.view) == (epoch, view) and item.body is not None:
                 return item.body
-        body, known = select_body(epoch), {*self.list_known_operations(), *self.list_named_operations()}
+        body, known = select_body(epoch), {*self.list_spread_operations(), *self.list_named_operations()}
         digest = hash_body(body)
         outline = tuple(derive_operation_id(item, digest) if item in known else item for item in body)
         self.add_outline(epoch, view, digest, outline, None)
@@ -126,8 +128,7 @@ class BodyTransfer:
             self._insert_operation(named, operation)
         self._complete_body(named)
         if named.missing_ids:
-            request = functools.partial(self._send_request, named, sender, 0)
-            self._timers.schedule(key, self._local.timing.hop_seconds, request)
+            self._send_request(named, sender, 0)
 
     def handle_operation(self, operation: Operation) -> bool:
         """Return whether an open body names `operation`. It need not be valid, since a block skips invalid ones."""
@@ -193,7 +194,7 @@ class BodyTransfer:
                 return
             named.stranger_bytes += len(msgspec.msgpack.encode(message))
         named.reply_counts[node_id, operation_id] += 1
-        self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS)
+        self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS, Priority.GOSSIP)
 
     def _send_request(self, named: _NamedBody, sender: int | None, attempt: int, asked: Sequence[int] = ()) -> None:
         """Ask the sender of the outline, unless it has failed before. Then alternate with all other sources."""

@@ -3,8 +3,8 @@
 Every node subscribes to a few `Sources`. One of them, its parent, pushes each message, and the others announce it. The
 edges start as those of `BroadcastTrees`, and lose their hostile and slow relays within a few epochs.
 
-Any node can be an origin. A message that no parent has sent climbs the same edges to the roots, so leaders open no
-path. The origins of certificates change seldom, so they keep paths to the roots and save the climb.
+Any node can be an origin: a message that no parent has sent climbs the same edges to the roots. To save that time, the
+origins of certificates, the core and the next leaders keep paths to the roots.
 """
 
 import functools
@@ -46,6 +46,8 @@ from loom_mesh.overlay.timers import Timers
 DIRECT_VIEW = 2  # From this view on, an origin also sends to the core, and so relies on no climb and no root.
 WIDE_CORE_VIEW = 6  # After so many failed views, the whole core may be silent.
 ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths to the roots.
+LEADER_EPOCH_COUNT = 3  # A leader opens its paths this early.
+MAX_CLIMB_COPY_COUNT = 3  # From a node that receives this early, a climb is not worth new paths.
 REQUEST_DELAY_HOPS = 1.5
 REQUEST_TIMEOUT_HOPS = 4
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
@@ -102,6 +104,9 @@ class Broadcast:
         self._missing: dict[Announcement, _MissingMessage] = {}
         self._deliveries: deque[tuple[Announcement, int]] = deque(maxlen=MAX_OPEN_ANNOUNCEMENTS)
         self._origin_epoch = -math.inf  # Of the latest certificate that this node has created.
+        self._shortcuts: Sequence[
+            int
+        ] = ()  # Roots, or core nodes that reach them, to which proposals skip their climb.
         self._copy_seconds = 0.0  # For the latest certificate, at the planned rate.
         self.bodies = BodyTransfer(outbox, local, self.get_neighbors, self._sources.demote_parent)
 
@@ -114,7 +119,7 @@ class Broadcast:
         return Neighbors(
             roots=self._trees.trees[stream].roots,
             parents=self._sources.list_parents(stream),
-            sources=self.sources,
+            sources=self._sources.list_nodes(stream),
             children=list(dict.fromkeys([*subscribers.children[stream], *substitutes])),
             subscribers=subscribers.nodes[stream],
             substitutes=substitutes,
@@ -128,8 +133,13 @@ class Broadcast:
         self._missing = {item: missing for item, missing in self._missing.items() if item.topic.epoch > epoch}
         self._subscribers.update_trees(local.node_id, trees)
         self._sources.handle_finalization(local, trees)
+        is_leader = any(item.leader == local.node_id for item in local.state.assignments[:LEADER_EPOCH_COUNT])
+        is_deep = self._tree.get_arrival_time(local.node_id) > MAX_CLIMB_COPY_COUNT
+        self._shortcuts = ()
+        if is_deep and (is_leader or local.node_id in trees.core):
+            self._shortcuts = self._list_connectable_roots() or shuffle_nodes(trees.core, local.node_id)[:2]
         roots = self._list_connectable_roots() if epoch < self._origin_epoch + ORIGIN_EPOCH_COUNT else []
-        self._outbox.emit(DeclarePeers("broadcast", [*self._sources.list_needed_peers(), *roots]))
+        self._outbox.emit(DeclarePeers("broadcast", [*self._sources.list_needed_peers(), *roots, *self._shortcuts]))
 
     def renew_subscription(self, attempt: int) -> None:
         self._sources.renew_subscription(attempt)
@@ -147,18 +157,18 @@ class Broadcast:
         self._timers.cancel(announcement)
         if isinstance(message, Certificate):
             self._record_certificate(message, sender, sender in announcers)
-        else:
-            topic, digest = (
-                announcement.topic,
-                (message.block if isinstance(message, Proposal) else message).body_digest,
-            )
-            self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
         holders = {node_id, sender, *announcers}
         is_repair = sender in announcers and sender in neighbors.sources
         upward = [] if is_repair else self._list_upward_receivers(message, sender, neighbors)
         receivers = [node for node in dict.fromkeys([*upward, *neighbors.children]) if node not in holders]
         self._messages[announcement] = _HeldMessage(message, set(receivers).difference(upward))
         self._send_message(receivers, message)
+        if not isinstance(message, Certificate):
+            topic, digest = (
+                announcement.topic,
+                (message.block if isinstance(message, Proposal) else message).body_digest,
+            )
+            self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
         is_descending = sender in neighbors.parents and node_id not in neighbors.roots
         # Holders among the subscribers get it too, since they replace a source that is silent.
         informed = [*neighbors.subscribers, *(node for node in self.sources if not (is_descending or node in holders))]
@@ -183,13 +193,18 @@ class Broadcast:
     def _list_upward_receivers(self, message: BroadcastMessage, sender: int | None, neighbors: Neighbors) -> list[int]:
         view, is_certificate = create_announcement(message).topic.index, isinstance(message, Certificate)
         if sender is not None:
-            is_complete = sender in neighbors.parents or (is_certificate and self._local.node_id in neighbors.roots)
-            return [] if is_complete else list(neighbors.parents)
+            is_climbing = sender in neighbors.subscribers
+            if self._local.node_id in neighbors.roots:  # An origin sends to all roots.
+                return (
+                    list(neighbors.parents) if is_climbing and not (is_certificate or sender in neighbors.roots) else []
+                )
+            shortcuts = () if is_climbing or sender in self.sources else self._shortcuts
+            return [] if sender in neighbors.parents else list(shortcuts or neighbors.parents)
         is_direct = view >= DIRECT_VIEW or not self._sources.has_proven_source
         roots = self._list_connectable_roots() if is_certificate or is_direct else []
         core = self._trees.public_nodes[: len(self._trees.core) * (1 if view < WIDE_CORE_VIEW else 2)]
         return [
-            *(() if is_certificate else (*neighbors.parents, *neighbors.sources)),
+            *(() if is_certificate else (*self._shortcuts, *neighbors.parents, *neighbors.sources)),
             # Several origins start with different ones.
             *shuffle_nodes(roots, self._local.node_id),
             *shuffle_nodes(core if is_direct or (is_certificate and not roots) else [], self._local.node_id),

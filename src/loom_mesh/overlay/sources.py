@@ -51,6 +51,12 @@ class Sources:
             return self._planned_nodes[stream]
         return [self._parents[stream]] if stream in self._parents else []
 
+    def list_nodes(self, stream: Stream) -> list[int]:
+        """The relays of certificates are spared the operations, unless no backup can be drawn."""
+        if stream == Stream.CONSENSUS or not self._drawn_nodes:
+            return self.nodes
+        return list(dict.fromkeys([*self._planned_nodes[stream], *self._drawn_nodes]))
+
     def list_needed_peers(self) -> list[int]:
         return [node for node in self.nodes if self._silent_epoch_counts[node].bit_count() <= 1]
 
@@ -65,8 +71,8 @@ class Sources:
         self._drawn_nodes = self._draw_backups(node_id) if node_id is not None and trees.has_node(node_id) else []
         self.nodes = list(dict.fromkeys(itertools.chain(*self._planned_nodes, self._drawn_nodes)))
         self.has_proven_source = not active_nodes.isdisjoint(self.nodes)
-        candidates = sorted(self.nodes, key=lambda node: (node not in active_nodes, node in silent_nodes))
         for stream in Stream:
+            candidates = sorted(self.list_nodes(stream), key=lambda node: node not in active_nodes)
             self._select_parent(stream, candidates, silent_nodes)
         # A silent source may have restarted, or lost the subscription.
         self._send_changes(node for node in silent_nodes if self._silent_epoch_counts[node].bit_count() == 1)
@@ -81,7 +87,7 @@ class Sources:
 
     def record_delivery(self, stream: Stream, source: int, is_requested: bool) -> None:
         """`source` was the first to deliver an item."""
-        if is_requested and source in self.nodes:
+        if is_requested and source in self.list_nodes(stream):
             self._omission_counts[stream] += 1
             if self._omission_counts[stream] >= MAX_OMISSION_COUNT:
                 self._replace_parent(stream, source)
@@ -140,7 +146,7 @@ class Sources:
     def _replace_parent(self, stream: Stream, source: int) -> None:
         """Prefer `source`, unless it is the parent, which then announces what it should push."""
         parent = self._parents.get(stream)
-        others = [node for node in self.nodes if node != parent and not self._is_demoted(stream, node)]
+        others = [node for node in self.list_nodes(stream) if node != parent and not self._is_demoted(stream, node)]
         if parent is None or (source == parent and not others):
             return
         source = min(others, key=self._silent_epoch_counts.__getitem__) if source == parent else source
@@ -156,10 +162,12 @@ class Sources:
         self._send_changes()
 
     def _get_modes(self, node_id: int) -> tuple[DeliveryMode, DeliveryMode]:
-        if node_id not in self.nodes:
-            return DeliveryMode.NONE, DeliveryMode.NONE
-        first, second = (DeliveryMode.PUSH if self._parents.get(item) == node_id else None for item in Stream)
-        return first or DeliveryMode.ANNOUNCE, second or DeliveryMode.ANNOUNCE
+        return self._get_mode(Stream.CONSENSUS, node_id), self._get_mode(Stream.OPERATIONS, node_id)
+
+    def _get_mode(self, stream: Stream, node_id: int) -> DeliveryMode:
+        if self._parents.get(stream) == node_id:
+            return DeliveryMode.PUSH
+        return DeliveryMode.ANNOUNCE if node_id in self.list_nodes(stream) else DeliveryMode.NONE
 
     def _send_changes(self, renewed_nodes: Iterable[int] = ()) -> None:
         nodes = [

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from loom_mesh.chain.records import Certificate
 from loom_mesh.exchange.channel import is_attestation_stream
-from loom_mesh.network import lookup_datagrams, wire
+from loom_mesh.network import bundles, lookup_datagrams, wire
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address
@@ -42,7 +42,11 @@ class ObservedEndpoint(Endpoint):
         previous_bytes = self.sent_bytes
         super()._send_fragment(message, index, is_repair)
         if message.kind is wire.Kind.MESSAGE:
-            self.on_datagram_sent(*classify_payload(message.payload), self.sent_bytes - previous_bytes)
+            first, *others = bundles.split_payload(message.payload)
+            first_bytes = max(0, self.sent_bytes - previous_bytes - sum(map(len, others)))
+            self.on_datagram_sent(*classify_payload(first), first_bytes)
+            for payload in others if first_bytes else ():
+                self.on_datagram_sent(*classify_payload(payload), len(payload))
         else:
             is_path = message.kind is wire.Kind.PATH
             name = type(decode_path_message(message.payload)).__name__ if is_path else message.kind.name.lower()
