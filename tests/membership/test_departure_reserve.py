@@ -4,7 +4,7 @@ import pytest
 
 from loom_mesh.chain.departures import count_deferral_epochs
 from loom_mesh.cli.node import LEAVE_EPOCH_COUNT
-from loom_mesh.membership import machine
+from loom_mesh.membership import leaver
 from loom_mesh.node.participation import compute_departure_reserves
 from loom_mesh.sync.history.handover import Handover
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -61,7 +61,7 @@ def test_unfinished_handover_leaves_no_registered_node_at_the_daily_limit(monkey
 
 @pytest.mark.slow
 def test_deferral_by_the_departure_rate_does_not_use_up_the_timeout(monkeypatch):
-    monkeypatch.setattr(machine, "MAX_DEFERRED_EPOCHS", 6)  # The real value takes a mesh of 240 nodes to exceed.
+    monkeypatch.setattr(leaver, "MAX_DEFERRED_EPOCHS", 6)  # The real value takes a mesh of 240 nodes to exceed.
     simulation = start_mesh(20)
     for host in simulation.hosts[STAYING_COUNT:]:
         simulation.request_leave(host)

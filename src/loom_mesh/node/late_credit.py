@@ -2,7 +2,7 @@
 
 from loom_mesh.chain.records import Operation
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange
-from loom_mesh.membership.machine import HandOverProofs
+from loom_mesh.membership.leaver import HandOverProofs
 from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.interface import Peer

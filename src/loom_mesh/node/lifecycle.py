@@ -5,7 +5,7 @@ While the tip equals the ledger, the node runs consensus for the next epoch, and
 
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import Certificate
-from loom_mesh.membership.machine import DepartureEnded
+from loom_mesh.membership.leaver import DepartureEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.later_certificates import LaterCertificates

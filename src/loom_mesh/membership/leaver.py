@@ -1,0 +1,138 @@
+"""Takes this node out of the registry, and decides when it may exit."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, count_deferral_epochs, select_departures
+from loom_mesh.chain.records import (
+    Departure,
+)
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.membership.registration import (
+    create_departure,
+    list_departure_collectors,
+)
+from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.timers import Timers
+
+# A leaver that is deferred for longer than this plus `count_deferral_epochs` stops, and stays registered.
+MAX_DEFERRED_EPOCHS = 48
+
+
+class TrainingEnded(Effect):
+    """This node is about to exit, so it could not claim the credit of a further task."""
+
+
+class DepartureEnded(Effect):
+    """`Membership.has_left` has become true."""
+
+
+@dataclass(frozen=True)
+class HandOverProofs(Effect):
+    """The run has finished, so no block holds the latest proofs."""
+
+    on_done: Callable[[], None]
+
+
+class Leaver:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        has_open_credit: Callable[[], bool],
+        send_departure: Callable[[Iterable[int], Departure], None],
+    ) -> None:
+        self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
+        self._has_open_credit, self._send_departure = has_open_credit, send_departure
+        self.is_leaving = self.has_left = False
+        self.is_released = False  # The registry no longer needs this node.
+        self._join_expiry_epoch = -1  # Up to this epoch, an operation that this node has sent can still register it.
+        self._departure_epochs: set[int] = set()  # Those in which this node was registered and due to depart.
+        self._max_deferred_epochs = MAX_DEFERRED_EPOCHS
+        self._staying_count = 0  # Of the registered nodes, while this one leaves.
+
+    def handle_finalization(self, local: LocalState) -> None:
+        self._local = local
+        if local.node_id in local.state.registry:
+            self._join_expiry_epoch = -1
+        if self.is_leaving:
+            self._continue_leaving()
+
+    def record_registration(self, state: ChainState) -> None:
+        """This node has signed a Join or a Presence on `state`."""
+        if state.find_node_id(self._local.key.transport_key) not in state.registry:
+            self._join_expiry_epoch = state.epoch + RECENT_EPOCH_COUNT
+
+    def leave_mesh(self) -> None:
+        """`has_left` becomes true once the registry without this node has finalized a block, and its credit is final.
+
+        It also does if the chain stalls. Credit periods do not expire then, so the node can claim them after a restart.
+        """
+        state, self.is_leaving = self._local.state, True
+        registry_size = max(len(state.registry), len(state.candidates.nodes))
+        self._max_deferred_epochs = MAX_DEFERRED_EPOCHS + count_deferral_epochs(registry_size)
+        can_shrink = len(state.registry) > MIN_REGISTRY_SIZE or (self._predict_departure().removed)
+        self.is_released = self._is_removed() or (self._local.node_id in state.registry and not can_shrink)
+        self._staying_count = len(set(state.registry) - {self._local.node_id})
+        self._continue_leaving()
+
+    def explain_departure_wait(self) -> str | None:
+        if not (self.is_leaving and self._is_needed_for_quorum()):
+            return None
+        if not (
+            self._local.state.missed_heartbeats or set(self._local.state.registry) & self._local.state.banned.keys()
+        ):
+            return "most nodes have just left, so the chain defers further departures"
+        return "the quorum needs its vote until the absent nodes have returned or are evicted"
+
+    def _predict_departure(self) -> DepartureResult:
+        state = self._local.state
+        leavers = {node_id for node_id in state.registry if node_id == self._local.node_id}
+        return select_departures(
+            state.accounts,
+            set(state.registry),
+            leavers,
+            {*state.banned, *state.missed_heartbeats},
+            len(state.candidates.nodes),
+        )
+
+    def _is_needed_for_quorum(self) -> bool:
+        return self._local.node_id in self._local.state.registry and not any(self._predict_departure())
+
+    def _is_removed(self) -> bool:
+        state = self._local.state
+        return self._local.node_id not in state.registry and state.epoch > self._join_expiry_epoch
+
+    def _continue_leaving(self) -> None:
+        local, state = self._local, self._local.state
+        if self.is_released or local.node_id not in state.registry:
+            self._outbox.emit(TrainingEnded())
+        if state.is_finished:
+            self._timers.cancel("leave")
+            self._outbox.emit(HandOverProofs(self._finish_leaving))
+            return
+        if self.is_released and not self._can_await_credit():
+            self._finish_leaving()
+            return
+        timeout = max(0, local.progress.pause_seconds - local.progress.count_idle_seconds())
+        self._timers.cancel("leave")
+        self._timers.schedule("leave", timeout, self._finish_leaving)
+        self.is_released |= self._is_removed() or local.node_id in state.retained_leavers
+        self._staying_count = min(self._staying_count, len(state.registry) - len(state.retained_leavers))
+        if self.is_released or local.node_id not in state.registry:
+            return
+        self._departure_epochs.add(state.epoch)
+        self.is_released = len(self._departure_epochs) > self._max_deferred_epochs
+        index = state.registry.index(local.node_id)
+        self._send_departure(list_departure_collectors(state.assignments[-1], index), create_departure(local, index))
+
+    def _can_await_credit(self) -> bool:
+        is_mesh_stopping = self._staying_count < compute_quorum(min(MIN_REGISTRY_SIZE, len(self._local.state.registry)))
+        return not is_mesh_stopping and self._has_open_credit()
+
+    def _finish_leaving(self) -> None:
+        if not self.has_left:
+            self.has_left = True
+            self._outbox.emit(DepartureEnded())
