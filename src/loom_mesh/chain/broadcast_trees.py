@@ -28,8 +28,9 @@ CONSENSUS_SHAPE = TreeShape((0.36, 0.24, 0.16, 0.11, 0.08, 0.05), (math.sqrt(5) 
 OPERATION_SHAPE = TreeShape((1 / 3, 1 / 3, 1 / 3), math.sqrt(2) - 1)
 MAX_CORE_SIZE = 8
 MIN_HEAVY_CHILD_COUNT = 3
+NODES_PER_UPPER_RELAY = 32
 # Shares of the planned uplink rate.
-MIN_UPLINK_SHARE, MIN_RELAY_UPLINK_SHARE, MAX_UPLINK_SHARE = 0.1, 0.5, 4
+MIN_UPLINK_SHARE, MIN_RELAY_UPLINK_SHARE, MIN_UPPER_UPLINK_SHARE, MAX_UPLINK_SHARE = 0.1, 0.5, 0.8, 4
 SPEED_STEPS = np.cumprod([MIN_RELAY_UPLINK_SHARE, *[1.09] * 23])  # Within one step, the keys decide.
 
 
@@ -64,10 +65,14 @@ class BroadcastTrees:
         self.core = self.public_nodes[: min(MAX_CORE_SIZE, 2 + len(nodes) // 10)]
         can_relay = CONNECTABLE[PUNCHABLE, classes[nodes]]
         relays, leaves = (nodes[can_relay], np.sort(nodes[~can_relay])) if can_relay.any() else (nodes, nodes[:0])
-        order = relays[np.lexsort((-speeds[relays], penalties[relays]))]
+        # Every operation passes the upper levels of its tree twice, so they are drawn first.
+        is_suitable = (penalties[relays] == 0) & (shares[relays] >= MIN_UPPER_UPLINK_SHARE)
+        is_upper = np.zeros(len(classes), bool)
+        is_upper[relays[is_suitable][: len(nodes) // NODES_PER_UPPER_RELAY]] = True
+        order = relays[np.lexsort((-speeds[relays], (penalties + 5 * is_upper)[relays]))]
         consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares)
         penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT)
-        order = relays[np.argsort(penalties[relays], kind="stable")]
+        order = relays[np.lexsort((penalties[relays], ~is_upper[relays]))]
         self.trees = consensus, RelayTree(OPERATION_SHAPE, order, leaves, classes, 1 / shares)  # By `Stream`.
 
     @functools.cached_property

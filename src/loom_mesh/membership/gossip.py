@@ -66,7 +66,6 @@ UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for e
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.5  # To the subscribers, so that they get few announcements.
-BUNDLE_DELAY_SHARE = 0.5  # Of a descent. A root holds operations this long, so that they share datagrams.
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 # They bound the time for which a leader holds an operation before it names it.
 MAX_SPREAD_EPOCHS, PROMPT_SPREAD_EPOCHS = 0.75, 0.5
@@ -133,7 +132,6 @@ class OperationGossip:
         self._outbox, self._local, self._broadcast, self._timers = outbox, local, broadcast, Timers(outbox)
         self._get_pending_state, self._random = get_pending_state, generator
         self._forwarded: dict[bytes, _Forwarded] = {}  # By id.
-        self._delayed: list[_Forwarded] = []  # At a root, for the next bundle.
         self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
         self._scheme = FailureCounter(local.rules.scheme)
         self._pending: _Pending | None = None  # Computed on demand.
@@ -185,9 +183,10 @@ class OperationGossip:
 
     def list_spread_operations(self) -> list[Operation]:
         """Return those that nearly all nodes hold. The urgent ones travel faster, and in a small mesh never wait."""
-        timing, state, now = self._local.timing, self._local.state, self._outbox.time()
-        max_age = (PROMPT_SPREAD_EPOCHS if needs_prompt_credit(state) else MAX_SPREAD_EPOCHS) * timing.epoch_seconds
-        age, urgent_age = min(max_age, 2 * self._get_phase_seconds()), min(max_age, self._get_descent_seconds())
+        timing, is_small, now = self._local.timing, needs_prompt_credit(self._local.state), self._outbox.time()
+        max_age = (PROMPT_SPREAD_EPOCHS if is_small else MAX_SPREAD_EPOCHS) * timing.epoch_seconds
+        age = min(max_age, 2 * self._get_phase_seconds())
+        urgent_age = 0 if is_small else min(max_age, self._get_phase_seconds() - 2 * timing.hop_seconds)
         items = self._forwarded.values()
         return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]
 
@@ -337,21 +336,11 @@ class OperationGossip:
         self._forwarded[operation_id] = item
         if item.is_climbing:
             self._push_operation(item, neighbors.parents, is_suspect)
-        is_delayed = self._local.node_id in neighbors.roots and not item.is_urgent
-        if is_delayed and (delay := BUNDLE_DELAY_SHARE * self._get_descent_seconds()):
-            self._delayed.append(item)
-            self._timers.schedule("bundle", delay, self._push_delayed_operations)
-        elif self._has_upload_room():
+        if self._has_upload_room():
             self._push_operation(item, neighbors.children)
         if sender is not None:
             self._broadcast.record_operation(sender, operation_id in self._request_deadlines)
         self._schedule_announcements()
-
-    def _push_delayed_operations(self) -> None:
-        items, self._delayed = self._delayed, []
-        for item in items:
-            if self._has_upload_room():
-                self._push_operation(item, self._get_neighbors().children)
 
     def _has_recent_version(self, operation: Operation) -> bool:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
@@ -378,11 +367,6 @@ class OperationGossip:
     def _get_phase_seconds(self) -> float:
         """An operation is announced at this age, by which the neighbors usually have it from their parents."""
         return self._local.timing.estimate_phase_seconds(len(self._local.state.registry))
-
-    def _get_descent_seconds(self) -> float:
-        """Return the time for the levels that the tree of a small mesh lacks."""
-        timing = self._local.timing
-        return 0 if needs_prompt_credit(self._local.state) else self._get_phase_seconds() - 2 * timing.hop_seconds
 
     def _schedule_announcements(self, directions: Iterable[bool] = (True, False)) -> None:
         for is_upward in directions if self._forwarded else ():
