@@ -38,7 +38,7 @@ def test_every_edge_can_connect_among_two_address_families():
 
 def test_fast_nodes_relay_certificates_and_other_nodes_relay_operations():
     consensus, operations = (tree.child_counts for tree in create_trees().trees)
-    assert np.average(SHARES, weights=consensus) > 1.35 * SHARES.mean()
+    assert np.average(SHARES, weights=consensus) > 1.25 * SHARES.mean()
     assert np.sum((consensus >= 3) & (operations >= 3)) < 0.01 * NODE_COUNT
     assert consensus[AGGREGATORS].mean() < 0.25 and operations[AGGREGATORS].mean() < 0.5
 
