@@ -145,6 +145,17 @@ def test_omissions_shrink_a_task_until_its_reset_is_pending(create_chain):
     assert chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes >= sizes
 
 
+def test_reset_that_lowers_the_pace_replaces_the_correction_and_voids_earlier_lateness(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1, max_hostile_fraction=0.17)  # Seven members keep the pace.
+    members = chain.state.assignments[-1].era.groups[1]
+    declare_capacities(chain, dict.fromkeys(range(24), 100) | dict.fromkeys(members[7:], 80))
+    assignment = chain.append_block(chain.create_departure(members[0])).assignments[-1]
+    while chain.state.assignments[-1].residual_start_epochs[1] == 1:
+        sizes = chain.append_block(omitted_groups=[1]).assignments[-1].settings.task_sizes
+    assert (assignment.settings.task_sizes, sizes) == ((100, 100), (100, 80))
+    assert not chain.is_accepted(create_lateness(chain, chain.state.assignments[0], 1))
+
+
 def test_first_guess_above_the_ceiling_is_refused():
     with pytest.raises(ValueError, match="task_seconds=5 exceeds max_task_seconds=4"):
         MeshConfig(task_seconds=5, max_task_seconds=4)

@@ -19,6 +19,8 @@ def run_pipeline(
     apply_seconds=0.0,
     min_seconds=None,
     wait_seconds=0,
+    group_count=4,
+    attestation_seconds=0,
 ):
     """Return the declarations and the lateness after 30 epochs. A stall is a failed view in every second epoch."""
     times, attestation_time, overlap_count = [0.0] * depth, 0.0, max(1, depth - 1)
@@ -31,9 +33,12 @@ def run_pipeline(
         assignment = SimpleNamespace(
             epoch=epoch, base_epoch=epoch - depth, task_seconds=task_seconds, residual_start_epochs=(1,)
         )
-        is_late = meter.record_attestation(assignment, attestation_time)
+        is_late = meter.record_attestation(assignment, attestation_time + attestation_seconds, attestation_seconds / 4)
         meter.record_finalization(SimpleNamespace(epoch=epoch, recent=[merged]), times[-1], has_failed_view)
-    state = SimpleNamespace(controls=SimpleNamespace(max_task_seconds=1000), registry=range(16))
+    assignments = [SimpleNamespace(era=SimpleNamespace(group_count=group_count))]
+    state = SimpleNamespace(
+        controls=SimpleNamespace(max_task_seconds=1000), registry=range(16), assignments=assignments
+    )
     config = SimpleNamespace(min_task_seconds=min_seconds, pipeline_depth=depth)
     plan = SimpleNamespace(roofline_epoch_seconds=NETWORK_SECONDS / 2, min_epoch_seconds=0)
     timing = SimpleNamespace(apply_seconds=apply_seconds, estimate_phase_seconds=lambda _: NETWORK_SECONDS / 4)
@@ -55,10 +60,19 @@ def test_failed_views_do_not_lengthen_the_declared_duration():
     assert run_pipeline(TaskMeter(3), 3, 10, 9, stall_seconds=50) == ((), False)
 
 
-@pytest.mark.parametrize(("wait_seconds", "expected_seconds"), [(3, 11.5), (10, 16)])
+@pytest.mark.parametrize(("wait_seconds", "expected_seconds"), [(3, 12.61), (10, 16)])
 def test_wait_for_a_slower_group_does_not_sustain_a_long_duration(wait_seconds, expected_seconds):
     (declaration,), _ = run_pipeline(TaskMeter(3), 3, NETWORK_SECONDS + wait_seconds, 9, wait_seconds=wait_seconds)
     assert declaration.milliseconds == pytest.approx(1000 * expected_seconds, abs=1)
+
+
+def test_many_groups_shorten_tasks_that_pace_the_mesh():
+    (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, group_count=64)
+    assert declaration.milliseconds == pytest.approx(9100, abs=1)
+
+
+def test_delay_of_the_attestation_is_no_lateness_of_a_short_task():
+    assert not run_pipeline(TaskMeter(3), 3, 0.7, 0.7, attestation_seconds=0.6)[1]
 
 
 def test_task_outlasts_the_fixed_work_of_a_node():

@@ -11,9 +11,11 @@ import itertools
 import math
 from collections.abc import Collection, Mapping, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import BlockContent, Certificate, Kind, Lateness, TaskDeclaration, Topic
 from loom_mesh.chain.signing import Verifier
@@ -81,36 +83,58 @@ def list_slow_members(state: ChainState, era: Era) -> list[int]:
     return list(itertools.compress(itertools.count(), is_slow))
 
 
-def list_task_sizes(state: ChainState, era: Era, start_epochs: Sequence[int], config: RunConfig) -> tuple[int, ...]:
-    """Return the sequence count by group. `start_epochs` are those of the groups' residuals.
+class _Speeds:
+    """The declared speeds of one state, in tokens per second. A node without one suits the configured size."""
 
-    A node that has declared no speed is assumed to suit the configured size.
-    """
+    def __init__(self, state: ChainState, config: RunConfig) -> None:
+        controls, declared = state.controls, state.profiles.tokens_per_second
+        registry = create_id_array(state.registry)
+        configured = controls.sequence_count * config.model.sequence_length / controls.task_seconds
+        self._speeds = np.where(declared > 0, declared, configured)
+        # Hostile nodes can hold the deciding rank of a depleted group, but not the lower quartile of the registry.
+        self._min_pace = float(np.sort(self._speeds[registry])[len(registry) // 4]) / 2
+        self._removal_epochs = np.zeros(len(declared))
+        self._removal_epochs[list(state.removal_epochs)] = list(state.removal_epochs.values())
+        self._removal_epochs[registry] = math.inf
+
+    def find_pace(self, era: Era, group: int, start_epoch: int) -> float:
+        """A departure lets no slower member keep up before the next reset, so it changes no rank until then."""
+        members = create_id_array(era.get_attesters(group))
+        speeds = np.sort(self._speeds[members[self._removal_epochs[members] > start_epoch]])
+        slower_count = max(0, len(speeds) - count_pacing_members(era.threshold, len(speeds)))
+        return max(float(speeds[slower_count]), self._min_pace) if len(speeds) else self._min_pace
+
+
+def list_task_sizes(state: ChainState, era: Era, start_epochs: Sequence[int], config: RunConfig) -> tuple[int, ...]:
+    """Return the sequence count by group. `start_epochs` are those of the groups' residuals."""
     controls, seconds = state.controls, get_task_seconds(state)
     if not seconds:
         return (controls.sequence_count,) * era.group_count
-    configured_count, registry = controls.sequence_count * seconds / controls.task_seconds, set(state.registry)
+    configured_count, speeds = controls.sequence_count * seconds / controls.task_seconds, _Speeds(state, config)
     percents = _get_era_feedback(state, era).percents
 
-    def compute_capacity(node_id: int) -> float:
-        speed = state.accounts[node_id].profile.tokens_per_second
-        return speed * seconds / config.model.sequence_length if speed else configured_count
-
-    # Hostile nodes can hold the deciding rank of a depleted group, but not the lower quartile of the registry.
-    lower_quartile = sorted(map(compute_capacity, registry))[len(registry) // 4]
-
     def select_size(group: int) -> int:
-        # A departure lets no slower member keep up before the next reset, so it changes no rank until then.
-        members = [
-            node_id
-            for node_id in era.get_attesters(group)
-            if node_id in registry or state.removal_epochs.get(node_id, 0) > start_epochs[group]
-        ]
-        fastest = sorted(map(compute_capacity, members), reverse=True)
-        capacity = min(fastest[: count_pacing_members(era.threshold, len(members))], default=0)
-        return limit_task_size(max(capacity, lower_quartile / 2) * percents.get(group, 100) / 100, configured_count)
+        pace, share = speeds.find_pace(era, group, start_epochs[group]), percents.get(group, 100) / 100
+        return limit_task_size(pace * seconds / config.model.sequence_length * share, configured_count)
 
     return tuple(map(select_size, range(era.group_count)))
+
+
+def rebase_corrections(
+    state: ChainState, previous: Assignment, start_epochs: Sequence[int], config: RunConfig
+) -> TaskFeedback:
+    """A reset ranks a group's members anew. If that lowers its pace, the correction has already had that effect."""
+    era, feedback, old_epochs = previous.era, state.task_feedback, previous.residual_start_epochs
+    groups = [group for group in _get_era_feedback(state, era).percents if start_epochs[group] > old_epochs[group]]
+    if not (groups and get_task_seconds(state)):
+        return feedback
+    speeds = _Speeds(state, config)
+
+    def compute_step(group: int) -> int:
+        old_pace, pace = (speeds.find_pace(era, group, epochs[group]) for epochs in (old_epochs, start_epochs))
+        return max(0, int(feedback.percents[group] * (old_pace / pace - 1)))
+
+    return _correct_percents(feedback, {group: compute_step(group) for group in groups})
 
 
 def _get_era_feedback(state: ChainState, era: Era) -> TaskFeedback:
@@ -133,11 +157,16 @@ def get_lateness_topic(assignment: Assignment, group: int) -> Topic:
 
 
 def is_lateness_due(state: ChainState, assignment: Assignment, group: int) -> bool:
-    """Return whether the group's tasks up to that of `assignment` have had the size that its last lateness gave."""
-    era = state.assignments[-1].era
+    """Return whether the group's tasks up to that of `assignment` have had the size that its last lateness gave.
+
+    A later reset ends the group's backlog, and may give it another pace.
+    """
+    latest = state.assignments[-1]
+    era = latest.era
     return (
         assignment.task_seconds > 0
         and assignment.era.start_epoch == era.start_epoch
+        and assignment.epoch >= latest.residual_start_epochs[group]
         and assignment.epoch >= _get_era_feedback(state, era).lateness_epochs.get(group, 0)
     )
 

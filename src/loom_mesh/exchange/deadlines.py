@@ -95,7 +95,7 @@ class Deadlines:
         channel, topology, timing = self._channel, self._topology, self._channel.local.timing
         measured_seconds = min(channel.task_samples, default=channel.task_seconds)  # The same in a late group.
         task_seconds = max(self._assignment.task_seconds, measured_seconds / MAX_PLAN_ERROR)
-        remaining_seconds = topology.round_count * USUAL_TRANSFER_SHARE * self.estimate_transfer_seconds()
+        remaining_seconds = topology.round_count * self.estimate_transfer_seconds()
         remaining_seconds += 2 * timing.estimate_phase_seconds(len(channel.local.state.registry))
         pending_share = len(set(self._list_pending_groups(outputs))) / topology.group_count
         extra_seconds = max(SIZED_TASKS_PER_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)

@@ -1,13 +1,15 @@
 """Measures how long a task should last, and whether this node's group is too slow. See `chain.task_sizes`.
 
 The time from a group's attestation to the block excludes the group's training, so a longer task does not lengthen it.
-But it includes the wait for a slower group. Every lateness would then raise the duration for good, so the declaration
-is lower while it exceeds what the vote phases and the transfers explain.
+But it includes the wait for a slower group, and so sustains any duration. The declaration is therefore a little lower
+beyond what the vote phases and the transfers explain, which shortens the tasks until the network limits the epoch.
 """
 
 import math
 import statistics
 from collections import deque
+
+import numpy as np
 
 from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, TaskDeclaration
 from loom_mesh.chain.state import Assignment, ChainState
@@ -16,18 +18,36 @@ from loom_mesh.overlay.local_state import LocalState
 
 SAMPLE_COUNT = 6
 MIN_SAMPLE_COUNT = 3
-NEEDED_TIME_MARGIN = 1.15
-MIN_MEASURED_SHARE = 0.8  # Bounds the idle time if the links are much slower than planned.
+# The more groups there are, the less a longer task gains. So these two fall with each doubling beyond the first count.
+FEW_GROUP_COUNT, MANY_GROUP_COUNT = 8, 64
+NEEDED_TIME_MARGINS = 1.15, 0.85
+MEASURED_SHARES = 0.97, 0.91
+# Beyond this multiple of the needed time, a late group is the likelier cause, and only the second share applies.
+MAX_NEEDED_TIME_FACTOR, MIN_MEASURED_SHARE = 1.5, 0.8
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
 # In planned task durations: the group's time per task, and that from the base to the attestation.
-MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.3
+MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.15
+ATTESTATION_HOPS = 4  # From the last vote until the members hold the attestation.
 
 
 def _estimate_needed_seconds(local: LocalState) -> float:
     """Return the duration of an epoch that waits for no group. An exchange and its vote phases take about two."""
     vote_seconds = 2 * local.timing.estimate_phase_seconds(len(local.state.registry))
     seconds = 2 * (vote_seconds + local.plan.roofline_epoch_seconds) / min(2, max(1, local.config.pipeline_depth - 1))
-    return NEEDED_TIME_MARGIN * max(seconds, local.plan.min_epoch_seconds)
+    return max(seconds, local.plan.min_epoch_seconds)
+
+
+def _limit_duration(local: LocalState, measured_seconds: float) -> float:
+    needed_seconds, group_count = _estimate_needed_seconds(local), local.state.assignments[-1].era.group_count
+    doublings = math.log2(FEW_GROUP_COUNT), math.log2(MANY_GROUP_COUNT)
+    margin, share = (
+        np.interp(math.log2(group_count), doublings, pair) for pair in (NEEDED_TIME_MARGINS, MEASURED_SHARES)
+    )
+    return min(
+        measured_seconds,
+        max(float(margin) * needed_seconds, float(share) * measured_seconds),
+        max(MAX_NEEDED_TIME_FACTOR * needed_seconds, MIN_MEASURED_SHARE * measured_seconds),
+    )
 
 
 class TaskMeter:
@@ -39,7 +59,7 @@ class TaskMeter:
         self._network_seconds: deque[float] = deque(maxlen=SAMPLE_COUNT)  # Per epoch.
         self._task_durations: deque[float] = deque(maxlen=LATENESS_SAMPLE_COUNT)
 
-    def record_attestation(self, assignment: Assignment, time: float) -> bool:
+    def record_attestation(self, assignment: Assignment, time: float, hop_seconds: float) -> bool:
         """Return whether this node's group takes longer than planned, by more than the pipeline hides."""
         self._attestation_times[assignment.epoch] = time
         base_time, task_seconds = self._finalization_times.get(assignment.base_epoch), assignment.task_seconds
@@ -47,6 +67,9 @@ class TaskMeter:
         if base_time is None or not task_seconds or min(assignment.residual_start_epochs) > assignment.base_epoch:
             self._task_durations.clear()
             return False
+        if assignment.epoch - 1 not in self._attestation_times:  # The earlier samples may precede a reset.
+            self._task_durations.clear()
+        base_time += ATTESTATION_HOPS * hop_seconds
         start_time = max(base_time, self._attestation_times.get(assignment.epoch - 1, base_time))
         self._task_durations.append((time - start_time) / task_seconds)
         return (
@@ -71,7 +94,6 @@ class TaskMeter:
     def create_declarations(self, local: LocalState) -> tuple[TaskDeclaration, ...]:
         if len(self._network_seconds) < MIN_SAMPLE_COUNT or not local.state.controls.max_task_seconds:
             return ()
-        seconds = statistics.median(self._network_seconds)
-        seconds = min(seconds, max(_estimate_needed_seconds(local), MIN_MEASURED_SHARE * seconds))
+        seconds = _limit_duration(local, statistics.median(self._network_seconds))
         seconds = max(seconds, MIN_TASK_APPLY_RATIO * local.timing.apply_seconds, local.config.min_task_seconds or 0)
         return (TaskDeclaration(min(math.ceil(1000 * seconds), MAX_PACE_MILLISECONDS)),)
