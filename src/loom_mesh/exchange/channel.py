@@ -118,7 +118,7 @@ class Channel:
         self._repaired_bytes: dict[ChunkKey, int] = {}
         self.received_payload_bytes = 0
         self.delta_epoch, self.delta_time = 0, -math.inf  # Of the latest delta to become ready.
-        self.collector_ranks: dict[int, int] = {}  # By role: the latest attestation's collector, if it is no usual one.
+        self.collector_ranks: dict[int, tuple[int, int]] = {}  # By role: the latest attestation's era and collector.
         self.attestation_seconds: dict[int, float] = {}  # By role: from this node's vote to that attestation.
 
     @property
@@ -214,7 +214,8 @@ class Channel:
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
-        if parent is not None and parent in self._spared_nodes and is_output_stream(route.key.stream):
+        spared_nodes = self._spared_nodes if is_output_stream(route.key.stream) else frozenset()
+        if parent is not None and (parent in spared_nodes or parent not in self.local.state.registry):
             parent = self._select_substitute(tree, parent)
         if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
             backups = self._list_backups(route)
@@ -226,7 +227,11 @@ class Channel:
         max_time = tree.arrival_times[parent]
         nodes = [node for node, time in tree.arrival_times.items() if time <= max_time]
         sample = filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes))))
-        return next((node for node in sample if node not in self._spared_nodes and not self._is_slow(node)), parent)
+        registry, spared_nodes = self.local.state.registry, self._spared_nodes
+        return next(
+            (node for node in sample if node in registry and node not in spared_nodes and not self._is_slow(node)),
+            parent,
+        )
 
     def fetch_chunk(
         self,

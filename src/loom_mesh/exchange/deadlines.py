@@ -54,9 +54,19 @@ class Deadlines:
         return {output for output in outputs if self._is_failing(self._topology.get_role(output))}
 
     def compute_unlikely_deadline(self, outputs: range, progress_time: float) -> float:
-        """Return the end of the wait if only unlikely ones of `outputs` are missing since `progress_time`."""
+        """Return the end of the wait if only unlikely ones of `outputs` are missing since `progress_time`.
+
+        A merge that is ahead of its plan keeps waiting. Otherwise a group that sends later than the others, for whatever
+        reason, would stay unlikely for good.
+        """
         wait_seconds = UNLIKELY_WAIT_SHARE * self.estimate_stage_seconds(outputs)
-        return progress_time + max(self._estimate_task_seconds(outputs), wait_seconds)
+        deadline = progress_time + max(self._estimate_task_seconds(outputs), wait_seconds)
+        lead = self._assignment.epoch - self._channel.local.state.epoch
+        if lead <= 1 or outputs == self._topology.delta_outputs:
+            return deadline
+        planned_seconds = lead * self._assignment.task_seconds - self._estimate_remaining_seconds()
+        earliest_time = self._channel.finalization_time + max(wait_seconds, planned_seconds)
+        return max(deadline, earliest_time) if self._channel.is_in_window(self._assignment.epoch) else math.inf
 
     def compute_deadline(
         self, outputs: range, missing: Collection[int], start_time: float, progress_time: float
@@ -67,6 +77,8 @@ class Deadlines:
         if self.is_late_minority(outputs, missing) and (lead <= 1 or self._may_merge_early(outputs, missing)):
             transfer_seconds = USUAL_TRANSFER_SHARE * stage_seconds
             merge_time = block_time + self._estimate_grace_seconds(outputs, max(1, lead))
+            if lead > 1:  # Senders may have deferred the input until that block.
+                progress_time = max(progress_time, block_time)
             return max(merge_time + transfer_seconds * (stage > 0), progress_time + transfer_seconds)
         if lead > 1:  # Senders may have deferred the input.
             return math.inf
@@ -95,12 +107,16 @@ class Deadlines:
         channel, topology, timing = self._channel, self._topology, self._channel.local.timing
         measured_seconds = min(channel.task_samples, default=channel.task_seconds)  # The same in a late group.
         task_seconds = max(self._assignment.task_seconds, measured_seconds / MAX_PLAN_ERROR)
-        remaining_seconds = topology.round_count * self.estimate_transfer_seconds()
-        remaining_seconds += 2 * timing.estimate_phase_seconds(len(channel.local.state.registry))
         pending_share = len(set(self._list_pending_groups(outputs))) / topology.group_count
         extra_seconds = max(SIZED_TASKS_PER_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)
-        planned_seconds = max(0, lead * PLANNED_EPOCH_TASKS * task_seconds - remaining_seconds)
+        planned_seconds = max(0, lead * PLANNED_EPOCH_TASKS * task_seconds - self._estimate_remaining_seconds())
         return lead * self._limit_wait((planned_seconds + extra_seconds) / lead)
+
+    def _estimate_remaining_seconds(self) -> float:
+        """Return the time from the first merges to their block."""
+        local = self._channel.local
+        vote_seconds = 2 * local.timing.estimate_phase_seconds(len(local.state.registry))
+        return self._topology.round_count * self.estimate_transfer_seconds() + vote_seconds
 
     def _estimate_task_seconds(self, outputs: range) -> float:
         """Return how long `outputs` may wait for groups that still train.

@@ -26,7 +26,7 @@ MEASURED_SHARES = 0.97, 0.91
 MAX_NEEDED_TIME_FACTOR, MIN_MEASURED_SHARE = 1.5, 0.8
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
 # In planned task durations: the group's time per task, and that from the base to the attestation.
-MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.15
+MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.25
 ATTESTATION_HOPS = 4  # From the last vote until the members hold the attestation.
 
 
