@@ -422,14 +422,22 @@ class Channel:
         )
 
     def _get_priority(self, key: ChunkKey) -> Priority:
-        """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch."""
-        lead = max(0, key.index - self.local.state.epoch)
+        """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch.
+
+        A merge's input with few producers precedes all of them, since no other node can send it for a busy one.
+        """
+        route, lead = self._routes.get(key.stream), max(0, key.index - self.local.state.epoch)
+        if route and len(route.tree.producers) < BACKUP_COUNT and self._is_merge_input(key.stream):
+            lead = 0
         lead -= lead > 1 and key.stream >= self._get_first_merged_stream()
         return (
             Priority.CONTROL
             if is_attestation_stream(key.stream)
             else Priority(min(Priority.URGENT + lead, Priority.PREFETCH))
         )
+
+    def _is_merge_input(self, stream: int) -> bool:
+        return stream < get_output_stream(self.local.state.assignments[-1].era.exchange.topology.delta_outputs.start)
 
     def _get_first_merged_stream(self) -> int:
         topology = self.local.state.assignments[-1].era.exchange.topology

@@ -56,8 +56,8 @@ class Deadlines:
     def compute_unlikely_deadline(self, outputs: range, progress_time: float) -> float:
         """Return the end of the wait if only unlikely ones of `outputs` are missing since `progress_time`.
 
-        A merge that is ahead of its plan keeps waiting. Otherwise a group that sends later than the others, for whatever
-        reason, would stay unlikely for good.
+        A merge that is ahead of its plan keeps waiting. Otherwise a group that sends later than the others would
+        stay unlikely for good.
         """
         wait_seconds = UNLIKELY_WAIT_SHARE * self.estimate_stage_seconds(outputs)
         deadline = progress_time + max(self._estimate_task_seconds(outputs), wait_seconds)
