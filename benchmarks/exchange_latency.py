@@ -20,7 +20,7 @@ import msgspec
 
 from benchmarks.epoch_time import create_config, get_quantile
 from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
-from loom_mesh.chain.byte_table import VOTE_BYTES, ByteTable
+from loom_mesh.chain.byte_table import VOTE_BYTES
 from loom_mesh.chain.records import COMMITMENT_BYTES, Block, BlockContent, list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.vote_tree import get_aggregators
@@ -219,8 +219,7 @@ class ExchangeModel:
         self._phase_seconds, self.hop_seconds = phase_seconds, phase_seconds / count_phase_hops(config.node_count)
         self.epoch_seconds = max(2 * phase_seconds, self.states[0].assignments[0].task_seconds)
         self._crash_probability = config.scenario.churn.rate_per_hour * self.epoch_seconds / 3600
-        table = ByteTable(config.node_count, self.plan.body_bytes)
-        self.reserve_bytes = table.count_reserve_bytes(table.get_busiest_role())
+        self.reserve_bytes = self.plan.count_reserve_bytes(config.node_count)
         self.sent_bytes, self.windows, self.events = Counter(), defaultdict(list), defaultdict(dict)
         self._votes, self._merges, self.block_times, self.manifests = defaultdict(Counter), {}, {0: 0.0}, {}
         state = self.states[0]
