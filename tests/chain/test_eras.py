@@ -103,10 +103,17 @@ def test_announced_era_is_replaced_after_a_mass_departure(create_chain):
 def test_founders_that_correct_their_reachability_keep_their_groups(create_chain):
     chain = create_chain(256)
     first = get_latest_era(chain)
-    chain.append_block(chain.create_presence(7, reachability=OUTBOUND_ONLY))
+    chain.append_block(*(chain.create_presence(node_id, reachability=OUTBOUND_ONLY) for node_id in range(6)))
     advance_to_assignment(chain, LAG_EPOCHS)
     era = get_latest_era(chain)
     assert era.links != first.links and (era.groups, era.threshold) == (first.groups, first.threshold)
+
+
+def test_corrections_by_a_fiftieth_of_the_founders_start_no_era(create_chain):
+    chain = create_chain(256)
+    chain.append_block(*(chain.create_presence(node_id, reachability=OUTBOUND_ONLY) for node_id in range(5)))
+    advance_to_assignment(chain, LAG_EPOCHS + 4)
+    assert get_latest_era(chain).start_epoch == 1
 
 
 def test_founder_that_stays_away_from_a_successor_reorders_nobody(create_chain):

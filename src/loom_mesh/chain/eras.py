@@ -40,6 +40,7 @@ CHANGE_DIVISOR, HEALTHY_CHANGE_DIVISOR = 5, 3
 DEPLETED_GROUP_DIVISOR = 10
 MAX_EARLY_DRAW_COUNT = 2  # Between two scheduled eras, for depleted groups alone. Their members can force those draws.
 FOUNDER_RELINK_EPOCHS = (4, 8, 16)  # The genesis only guesses the founders' reachability, and they correct it early.
+FOUNDER_RELINK_DIVISOR = 50  # Backups replace this fraction of the members at less cost than an unannounced era.
 
 
 def find_scheduled_start(mesh: MeshConfig, epoch: int) -> int:
@@ -145,7 +146,7 @@ def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
     divisor = HEALTHY_CHANGE_DIVISOR if is_healthy else CHANGE_DIVISOR
     return (
         CHANGE_DIVISOR * relinked_count >= len(era.links)
-        or (relinked_count > 0 and state.epoch in FOUNDER_RELINK_EPOCHS)
+        or (FOUNDER_RELINK_DIVISOR * relinked_count > len(era.links) and state.epoch in FOUNDER_RELINK_EPOCHS)
         or 2 * len(collectors.intersection(state.roster.public_nodes)) < len(collectors)
         or not (collectors or candidates.isdisjoint(state.roster.public_nodes))
         or divisor * len(candidates - members) >= len(candidates)
