@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.state import ChainState
@@ -19,10 +20,17 @@ def _list_roles(state: ChainState, node_id: int | None, plan: Plan) -> tuple[str
     """Return the node's roles in the epoch after `state`."""
     if node_id is None or node_id not in state.registry:
         return ("unregistered",)
+    assignment, trees = state.assignments[0], create_broadcast_trees(state, plan.uplink_bytes_per_second)
     roles = {
         "public": is_public(state.accounts[node_id].profile.reachability),
-        "leader": node_id == state.assignments[0].get_leader(0),
+        "leader": node_id == assignment.get_leader(0),
         "aggregator": node_id in get_aggregators(state, plan.uplink_bytes_per_second),
+        "merger": assignment.find_group(node_id) in assignment.mergers,
+        **{
+            f"{stream.name.lower()} relay to {count}": True
+            for stream in Stream
+            if (count := trees.count_children(node_id, stream))
+        },
     }
     return tuple(role for role, has_role in roles.items() if has_role)
 

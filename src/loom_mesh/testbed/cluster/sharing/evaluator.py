@@ -8,7 +8,7 @@ from loom_mesh.learning.interface import Checkpoint, Learner, Residual
 from loom_mesh.testbed.cluster.sharing.files import ArrayFiles
 from loom_mesh.testbed.cluster.sharing.queries import DeltaQuery, DeltaResult, Failure, Result, TaskQuery, TaskResult
 
-CHECKPOINT_COUNT = 512  # More than the epochs that a trainer or an auditor replays.
+CHECKPOINT_COUNT = 1024  # More than a trainer or an auditor replays, or the final checks of a benchmark rebuild.
 
 
 class Evaluator:
