@@ -36,6 +36,7 @@ from loom_mesh.testbed.scenario import Scenario
 
 POLL_INTERVAL_SECONDS = 0.05
 LOGGED_STATUS_COUNT = 4
+MIN_SETTLED_SHARE = 0.85
 RESULT_DIRECTORY_NAME = "shared-results"
 
 
@@ -114,10 +115,7 @@ class Launcher:
         if self._options.is_stop_requested() or any(machine.is_stopped for machine in self._progress.machines):
             self._stop_early()
         faults.end_faults(math.inf)
-        self._settle_mesh()
-        directory, core_count = self._options.output_directory, self._core_count
-        inspection = Inspection(self.image, self.supervisor, self.observer, self.log, self._wait_until, core_count)
-        return inspection.check_run(directory)
+        return self._check_run()
 
     def _wait_for_start(self, earlier_observations: list[AnyObservation]) -> None:
         """Start when all machines are ready, or join a run in progress and adopt its clock."""
@@ -249,15 +247,24 @@ class Launcher:
             self.supervisor.reap_exited_nodes()
             self._follow_chain()
 
-    def _has_settled(self) -> bool:
+    def _has_settled(self, min_node_share: float) -> bool:
         epochs = [node.finalized_epoch for node in self.supervisor.list_honest_nodes()]
-        return not epochs or min(self.observer.state.epoch, *epochs) >= self._progress.epoch
+        settled_count = sum(min(self.observer.state.epoch, epoch) >= self._progress.epoch for epoch in epochs)
+        return settled_count >= min_node_share * len(epochs)
 
-    def _settle_mesh(self) -> None:
-        """Let the nodes reach the last epoch."""
-        self._progress.local.phase = Phase.SETTLING
+    def _check_run(self) -> Report | None:
+        """The checks begin when most nodes have reached the last epoch. The others catch up meanwhile."""
+        self._progress.local.phase, timeout_seconds = Phase.SETTLING, self._stall_timeout_seconds / 4
         for node in self.supervisor.nodes.values():
             self.supervisor.set_paused(node, False)
-        self._wait_until(self._has_settled, self._stall_timeout_seconds / 4)
+        deadline = time.monotonic() + timeout_seconds
+        self._wait_until(lambda: self._has_settled(MIN_SETTLED_SHARE), timeout_seconds)
+        inspection = Inspection(
+            self.image, self.supervisor, self.observer, self.log, self._wait_until, self._core_count
+        )
+        inspection.probe_nodes()
+        self._wait_for_events()
+        self._wait_until(lambda: self._has_settled(1), deadline - time.monotonic())
         nodes, epoch = self.supervisor.list_honest_nodes(), self.observer.state.epoch
         self._log_statuses("behind at the end", [node for node in nodes if node.finalized_epoch < epoch])
+        return inspection.finish_run(self._options.output_directory)

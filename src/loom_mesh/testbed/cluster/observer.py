@@ -16,6 +16,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.errors import ChainError
 from loom_mesh.testbed.checker.history import EntryFetched, HashReported, HoldingsProbed, SignerProbed
+from loom_mesh.testbed.cluster.batch_client import fetch_bodies
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
 from loom_mesh.testbed.emulation.processes import open_fork_pool
@@ -26,6 +27,7 @@ FINAL_TIMEOUT_SECONDS = 60.0
 RESTORATION_TIMEOUT_SECONDS = 600.0
 PROBED_SIGNER_COUNT = 2
 MAX_RESTORING_NODE_COUNT = 64
+PROBE_BATCH_EPOCHS = 4
 PROBES_PER_CORE = 2  # A probe and its node wait for each other.
 
 
@@ -114,14 +116,26 @@ class Observer:
     def _probe_disk(self, slot: int, epochs: list[int]) -> tuple[list[int], list[int]]:
         """Return those of `epochs` whose delta the node on `slot` stores, and those for which it has only a block."""
         self.fetch_status(node := self._supervisor.nodes[slot])
-        stored_epochs, block_only_epochs = [], []
-        for epoch in epochs:
-            if self._is_block_served(node, entry := self.read_entry(epoch)):
-                if self._probe_delta(node, entry, "/v1/blobs", FINAL_TIMEOUT_SECONDS):
-                    stored_epochs.append(epoch)
-                else:
-                    block_only_epochs.append(epoch)
+        stored_epochs, block_only_epochs = list[int](), list[int]()
+        for start in range(0, len(epochs), PROBE_BATCH_EPOCHS):
+            entries = list(map(self.read_entry, batch := epochs[start : start + PROBE_BATCH_EPOCHS]))
+            if self._are_all_stored(node, entries):
+                stored_epochs += batch
+                continue
+            for entry in (entry for entry in entries if self._is_block_served(node, entry)):
+                is_stored = self._probe_delta(node, entry, "/v1/blobs", FINAL_TIMEOUT_SECONDS)
+                (stored_epochs if is_stored else block_only_epochs).append(entry.block.epoch)
         return stored_epochs, block_only_epochs
+
+    def _are_all_stored(self, node: Node, entries: list[LedgerEntry]) -> bool:
+        digests = [digest for entry in entries for digest in list_part_digests(entry.manifest)]
+        with contextlib.suppress(OSError, msgspec.DecodeError), self.connect_node(node) as url:
+            parts = fetch_bodies(url, [f"/v1/blobs/{digest.hex()}" for digest in digests], FINAL_TIMEOUT_SECONDS)
+            paths = [f"/v1/checkpoints/{entry.block.epoch}" for entry in entries]
+            bodies = fetch_bodies(url, paths, FINAL_TIMEOUT_SECONDS)
+            hashes = [msgspec.json.decode(body, type=CheckpointView).hash for body in bodies]
+            return list(map(hash_bytes, parts)) == digests and hashes == [hash_block(e.block).hex() for e in entries]
+        return False
 
     def _request_restorations(self, node: Node, epochs: list[int]) -> list[int]:
         """Return those of `epochs` that `node` delivered before its first failure."""

@@ -56,13 +56,18 @@ class Inspection:
         self._image, self._supervisor, self._observer, self._log = image, supervisor, observer, log
         self._network, self._history, self._progress = image.network, image.history, image.network.progress
         self._wait_until, self._core_count, self._index = wait_until, core_count, image.network.machine_index
+        self._share: Share | None = None
+        self._records: ShareRecords | None = None
 
-    def check_run(self, output_directory: Path) -> Report | None:
-        """Return the report on the first of several machines."""
+    def probe_nodes(self) -> None:
+        """Ask the nodes for what P1 promises, and for the records that this machine replays."""
         self._progress.local.chain_epoch = self._observer.state.epoch
         self._progress.local.phase = Phase.SETTLED
-        source, share = self._probe_holdings(), self._select_share()
-        records = self._download_records(source, share) if source and share else None
+        source, self._share = self._probe_holdings(), self._select_share()
+        self._records = self._download_records(source, self._share) if source and self._share else None
+
+    def finish_run(self, output_directory: Path) -> Report | None:
+        """Stop the nodes and replay. Return the report on the first of several machines."""
         self._progress.local.phase = Phase.PROBED
         self._wait_for_machines(Phase.PROBED)
         self._supervisor.kill_nodes(self._supervisor.nodes.values(), "run_ended")
@@ -70,7 +75,7 @@ class Inspection:
         with serve_files(self._network) as files, contextlib.ExitStack() as cleanup:
             if has_peers := self._network.machine_count > 1:
                 files.publish_file(HISTORY_NAME, gzip.compress(self._history.path.read_bytes(), compresslevel=3))
-            epilogue = [*self._replay_share(files, share, records)]
+            epilogue = [*self._replay_share(files)]
             lag_seconds = round(self._network.state.max_lag_seconds.value, 4)
             epilogue.append(MachineFinished(self._history.get_time(), self._index, lag_seconds))
             for observation in epilogue:
@@ -80,13 +85,13 @@ class Inspection:
                 gc.disable()  # Each collection would traverse the lists of millions of observations.
                 cleanup.callback(gc.enable)
                 return self._collect_report(files, output_directory / COLLECTED_DIRECTORY_NAME)
-            while has_peers and not self._is_released(share):
+            while has_peers and not self._is_released():
                 time.sleep(PROGRESS_INTERVAL_SECONDS)
         return None
 
-    def _is_released(self, share: Share | None) -> bool:
+    def _is_released(self) -> bool:
         """Return whether no machine will ask for this one's files."""
-        progress = self._progress
+        progress, share = self._progress, self._share
         if progress.is_alive(0) and progress.machines[0].phase >= Phase.SETTLING:
             return progress.phase == Phase.COLLECTED
         return share is None or share.machines[0] == self._index or not progress.is_alive(share.machines[0])
@@ -133,9 +138,8 @@ class Inspection:
         self._history.append_observation(evaluation)
         return records
 
-    def _replay_share(
-        self, files: PublishedFiles, share: Share | None, records: ShareRecords | None
-    ) -> Iterator[Observation]:
+    def _replay_share(self, files: PublishedFiles) -> Iterator[Observation]:
+        share, records = self._share, self._records
         if not (share and records):
             files.publish_file(UPDATES_NAME, b"")
             return
