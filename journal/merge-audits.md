@@ -75,7 +75,8 @@ On the real state transition, with 3 hostile nodes of 16, `p = 0.3` and 3,000 bl
 forgeries were sampled (8%), and now 74 of 247 (30%). A coalition that leads a share `c` of the views still escapes that share of the samples. It knows the
 sampling leader only if it leads three blocks in a row, and that leader is then its own in `c ** 4` of all epochs, one in 10,000 at a tenth (calculated).
 
-Mergers keep the inputs of six more epochs. A run ends at least seven blocks after its last task, not four. An upgrade or migration leaves its last seven blocks unsampled, not one.
+Mergers keep the inputs of six more epochs. An upgrade leaves its last seven blocks unsampled, not one. The first version also ended every run three blocks later, which
+the tests of the end caught. Now the fourth block without a task samples the rest, so a forger knows the sampling leader of the last task before an end or a pause.
 
 ## Mergers that have left
 

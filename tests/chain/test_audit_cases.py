@@ -146,15 +146,15 @@ def test_leaders_that_withhold_their_blocks_do_not_hide_forgeries(create_chain, 
 
 def test_run_finishes_only_once_its_last_task_is_sampled(create_chain):
     chain = create_chain(**GOSSIP, audit_fraction=1.0, final_epoch=3)
-    sampled = set()
+    sampled = []
     while not chain.state.is_finished:
         periods = (period for period in chain.state.credit_periods if period.claim_epoch == chain.state.epoch)
         receipts = [create_receipt(chain, period, (1 << len(period.members)) - 1) for period in periods]
         owed = [(case, node_id) for case in chain.state.audits.pending for node_id in case.auditors]
-        sampled.update((case.epoch, bool(case.merge_role)) for case, _ in owed)
+        sampled += [(case.epoch, case.role) for case in chain.state.audits.pending if case.auditors]
         approvals = (create_approval(chain, *item) for item in owed)
         chain.append_block(*receipts, *approvals, is_empty=not chain.state.assignments[0].has_task)
-    assert sampled == {(1, True), (2, True), (3, True), (3, False)}
+    assert [(epoch, min(role, 2)) for epoch, role in sampled] == [(1, 2), (2, 2), (3, 2), (3, 0), (3, 1)]
 
 
 @pytest.mark.parametrize(("leaver_count", "is_abandoned"), [(0, False), (5, False), (6, True), (8, True)])

@@ -1,5 +1,6 @@
 """The audit schedule on the chain: sampling, verdicts, juries and reassignment. Finalization never waits for it."""
 
+import itertools
 from collections.abc import Iterable
 from fractions import Fraction
 
@@ -13,17 +14,19 @@ from loom_mesh.chain.records import Forgery, Kind, Mismatch, Verdict, hash_merge
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, AuditState, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_sketch_start
 
 AUDITOR_COUNT = 2
 JURY_SIZE = 32
-MAX_PENDING_CASES = 32  # Of runs. A block samples at most one merge, whose case ends after four deadlines.
+MAX_PENDING_CASES = 32  # Of runs. An epoch has at most one sampled merge, whose case ends after four deadlines.
 MAX_DRAW_COUNT = 3
 MIN_DEADLINE_EPOCHS = 32  # In short eras, the delay of a verdict would take much of the time for its replay.
 MAX_WARMUP_EPOCHS = RESIDUAL_WINDOW_EPOCHS + OFFSET_WINDOW_EPOCHS
 SAMPLING_RESOLUTION = 10**9
 # A leader can withhold its block, which draws the sample again. This one is drawn after the sampled block is final.
 SAMPLING_DELAY_EPOCHS = RECENT_EPOCH_COUNT - 1
+IDLE_SAMPLING_EPOCHS = 4  # After so many blocks without a task, all earlier ones are sampled, so that a run can end.
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
 
@@ -143,7 +146,7 @@ def _list_runs(assignment: Assignment, config: MeshConfig) -> list[AuditCase]:
 
 def list_unsampled_assignments(state: ChainState) -> list[Assignment]:
     """Return those of the finalized epochs that a later block samples."""
-    return [merged.assignment for merged in state.recent[-SAMPLING_DELAY_EPOCHS:]]
+    return [merged.assignment for merged in state.recent if merged.assignment.epoch > state.audits.sampled_epoch]
 
 
 def list_audit_base_epochs(state: ChainState, config: MeshConfig) -> list[int]:
@@ -155,35 +158,41 @@ def list_audit_base_epochs(state: ChainState, config: MeshConfig) -> list[int]:
     return sorted({max(0, find_replay_start(case) - config.pipeline_depth) for case in cases})
 
 
-def _sample_runs(assignment: Assignment, following: Assignment, beacon: bytes, config: MeshConfig) -> list[AuditCase]:
+def _sample_runs(assignment: Assignment, following: Assignment, seed: bytes, config: MeshConfig) -> list[AuditCase]:
     """Sample the runs that have ended with the epoch of `assignment`."""
     cases, epoch, limit = [], assignment.epoch, config.audit_fraction * SAMPLING_RESOLUTION
     for run in _list_runs(assignment, config):
         group, first_epoch, start_epoch = run.group, run.first_epoch, run.residual_start_epoch
         is_continued = following.has_task and following.residual_start_epochs[group : group + 1] == (start_epoch,)
         has_ended = epoch + 1 - first_epoch == config.audit_run_epochs or not is_continued
-        if has_ended and draw_integer(SAMPLING_RESOLUTION, "audit", beacon, group) < limit:
+        if has_ended and draw_integer(SAMPLING_RESOLUTION, "audit", seed, group) < limit:
             cases.append(replace(run, members=assignment.groups[group]))
     return cases
 
 
-def _sample_merges(assignment: Assignment, beacon: bytes, config: MeshConfig) -> list[AuditCase]:
+def _sample_merges(assignment: Assignment, seed: bytes, config: MeshConfig) -> list[AuditCase]:
     """Sample at most one merge of the epoch of `assignment`."""
-    is_sampled = draw_integer(SAMPLING_RESOLUTION, "merge audit", beacon) < config.audit_fraction * SAMPLING_RESOLUTION
+    is_sampled = draw_integer(SAMPLING_RESOLUTION, "merge audit", seed) < config.audit_fraction * SAMPLING_RESOLUTION
     if not (is_sampled and assignment.mergers and assignment.has_task):
         return []
-    epoch, era, merge = assignment.epoch, assignment.era, draw_integer(len(assignment.mergers), "audited merge", beacon)
+    epoch, era, merge = assignment.epoch, assignment.era, draw_integer(len(assignment.mergers), "audited merge", seed)
     group = assignment.mergers[merge]
     case = AuditCase(epoch, epoch, group, epoch, assignment.groups[group])
     return [replace(case, merge_role=era.group_count + merge, merger_count=len(era.groups[group]))]
 
 
-def _sample_cases(state: ChainState, config: MeshConfig) -> list[AuditCase]:
-    if len(state.recent) <= SAMPLING_DELAY_EPOCHS:
-        return []
-    assignment, following, *_ = (merged.assignment for merged in state.recent[-1 - SAMPLING_DELAY_EPOCHS :])
-    beacon = state.beacon
-    return [*_sample_merges(assignment, beacon, config), *_sample_runs(assignment, following, beacon, config)]
+def _find_sampled_epoch(state: ChainState) -> int:
+    is_idle = not any(merged.assignment.has_task for merged in state.recent[-IDLE_SAMPLING_EPOCHS:])
+    return max(state.audits.sampled_epoch, state.epoch - (IDLE_SAMPLING_EPOCHS if is_idle else SAMPLING_DELAY_EPOCHS))
+
+
+def _sample_cases(state: ChainState, config: MeshConfig, last_epoch: int) -> list[AuditCase]:
+    cases: list[AuditCase] = []
+    for assignment, following in itertools.pairwise(list_unsampled_assignments(state)):
+        if assignment.epoch <= last_epoch:
+            seed = hash_values("audit sample", state.beacon, assignment.epoch)
+            cases += (*_sample_merges(assignment, seed, config), *_sample_runs(assignment, following, seed, config))
+    return cases
 
 
 def _is_abandoned(case: AuditCase, state: ChainState) -> bool:
@@ -204,8 +213,8 @@ def _exceeds_run_limit(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
 def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
     pending: list[AuditCase] = []
     alarms, passed_count, dropped_count = state.audits.alarms, state.audits.passed_count, state.audits.dropped_count
-    abandoned_epochs = state.audits.abandoned_epochs
-    for case in (*state.audits.pending, *_sample_cases(state, config)):
+    abandoned_epochs, sampled_epoch = state.audits.abandoned_epochs, _find_sampled_epoch(state)
+    for case in (*state.audits.pending, *_sample_cases(state, config, sampled_epoch)):
         confirmed = _list_confirmed_mismatches(case)
         if case.mismatches and not case.is_jury:
             pending.append(_draw_auditors(case, state, config, is_jury=True))
@@ -225,4 +234,4 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
         else:  # Only a jury tells withheld inputs from silent auditors. Each new pair could be hostile and approve.
             is_jury = case.is_jury or bool(case.merge_role and case.draw_count)
             pending.append(_draw_auditors(case, state, config, is_jury))
-    return AuditState(tuple(pending), alarms, passed_count, dropped_count, abandoned_epochs)
+    return AuditState(tuple(pending), alarms, passed_count, dropped_count, abandoned_epochs, sampled_epoch)

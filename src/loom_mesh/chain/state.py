@@ -324,6 +324,7 @@ class AuditState(Record, frozen=True):
     passed_count: int = 0
     dropped_count: int = 0
     abandoned_epochs: tuple[int, ...] = ()  # Of the latest merges without a verdict whose mergers have left.
+    sampled_epoch: int = 0  # The latest one from which cases have been drawn.
 
 
 class ChainState(Record, frozen=True, dict=True):

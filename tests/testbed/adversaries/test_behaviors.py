@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.checkpoints import create_task
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning.model_config import MODEL_PRESETS
@@ -24,7 +25,7 @@ def run_attack(adversary, **mesh_settings):
     for host in map(simulation.hosts.__getitem__, sorted(hostile_nodes)):
         simulation.replace_adversary(host, adversary)
         host.process.endpoint.on_datagram_sent = lambda message_type, message, byte_count: messages.append(message)
-    simulation.run_to_epoch(assignment.epoch + 6)
+    simulation.run_to_epoch(assignment.epoch + 5 + SAMPLING_DELAY_EPOCHS)
     return simulation.monitor.records.violations, messages
 
 
