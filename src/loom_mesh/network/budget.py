@@ -18,8 +18,8 @@ class TrafficAccount(IntEnum):
     """In order of urgency."""
 
     FINALITY = auto()  # Obtains the commit certificate, which starts the next window. It needs no credit.
-    DECISION = auto()  # What ends an epoch: view 0, commit votes, the first timeouts, the default block, certificates.
-    CONSENSUS = auto()  # The proposals and prepare votes of later leaders, attestations and heartbeats.
+    DECISION = auto()  # What ends an epoch: leaders' views, commit votes, the first timeouts and the default block.
+    CONSENSUS = auto()  # Views that are likely to fail, attestations and heartbeats.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations, claims of credit, and queries about stored history.

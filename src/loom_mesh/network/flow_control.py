@@ -7,6 +7,7 @@ Credit stands until the receiver revokes it, so a healthy epoch spends no byte o
 4. A revocation expires, in case the grant is lost.
 """
 
+import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -106,7 +107,8 @@ class FlowControl:
     def _find_revoked_account(self, sender: _Sender) -> TrafficAccount | None:
         """A peer learns only of accounts that it uses, because each revocation costs a grant later."""
         closed_account = self._budget.find_closed_account()
-        return closed_account if closed_account and closed_account <= sender.last_account else None
+        is_active = sender.vote_bytes or sender.received_bytes > 2 * NOTICE_BYTES
+        return closed_account if is_active and closed_account and closed_account <= sender.last_account else None
 
     def _renew_grants(self) -> None:
         senders = list(self._senders.items())
@@ -120,7 +122,8 @@ class FlowControl:
         for session, sender in senders:
             sender.excess_bytes, sender.max_excess_bytes, sender.notice_time = 0, MIN_EXCESS_BYTES, math.inf
             if sender.closed_account and sender.closed_account != self._find_revoked_account(sender):
-                self._send_grant(session)
+                # The finalization that starts the window is reported only after the current event.
+                self._clock.call_later(0, functools.partial(self._send_grant, session))
 
     # Sending
 

@@ -21,10 +21,15 @@ class ConsensusAccounts:
         self._consensus = consensus
 
     def _get_view_account(self, view: int) -> TrafficAccount:
-        """View 0 is the cheapest way to end a window. After a lock, no default block can replace a later leader's."""
+        """A leader's view ends a window sooner than the default block, unless the last one's votes have failed too.
+
+        After a lock, no default block can replace it.
+        """
         instance = self._consensus.instance
-        is_needed = view == 0 or (view < VIEWS_PER_ROUND and instance and instance.log.lock)
-        return TrafficAccount.DECISION if is_needed else TrafficAccount.CONSENSUS
+        if view < VIEWS_PER_ROUND - 1:
+            return TrafficAccount.DECISION
+        is_promising = instance and (instance.log.lock or all(item.view != 1 for item in instance.list_proposals()))
+        return TrafficAccount.DECISION if view < VIEWS_PER_ROUND and is_promising else TrafficAccount.CONSENSUS
 
     def get_proposal_account(self, message: Proposal | BlockTemplate) -> TrafficAccount:
         return self._get_view_account(message.view if isinstance(message, Proposal) else 0)

@@ -45,6 +45,7 @@ ROUND_HOPS = 6
 MAX_UNCROWDED_FOUNDER_COUNT, CROWDED_ROUND_HOPS = 100, 18
 MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire at the same time.
 FALLBACK_ROUND_COUNT = 6  # After so many rounds on one ledger, a single reply lets a node vote, though not train.
+NEIGHBOR_ROUND_COUNT = 3  # After a slow epoch all nodes poll at once, and each new path costs a public node four polls.
 POLLS_PER_INTRODUCTION = 8
 # Per epoch duration.
 MAX_REPLIES_PER_PEER = 8
@@ -105,7 +106,7 @@ class Poller:
         self._is_first_start = False
         self._get_log_epoch: Callable[[], int | None] = lambda: local.state.epoch + 1  # Until `start`.
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
-        self.neighbors: list[Peer] = []  # Their paths are open, so the first round spares the public nodes.
+        self.neighbors: list[Peer] = []  # Their paths are open, so the first rounds spare the public nodes.
         self.is_retrying_round = False  # A quorum has recently signed a timeout, so the mesh is not in a pause.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
@@ -483,7 +484,9 @@ class Poller:
         peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
         if self._ledger.is_caught_up and self._local.state.epoch:
             neighbors = self._random.sample(self.neighbors, len(self.neighbors))
-            peers = [*dict.fromkeys(neighbors + peers if count > 1 and not self._round_count else peers)]
+            peers = [
+                *dict.fromkeys(neighbors + peers if count > 1 and self._round_count < NEIGHBOR_ROUND_COUNT else peers)
+            ]
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
         self._track_ledger_progress()
         self._unconfirmed_round_count += 1
