@@ -24,6 +24,7 @@ MAX_COPY_COUNT, MAX_OPERATION_COPY_COUNT = 6, 3
 USABLE_CAP_SHARE = 0.95  # The limit. The rest of the cap absorbs first contacts and keepalives.
 MAX_RESERVE_SHARE = 0.38  # Of the limit.
 USUAL_SHARE = 0.4  # Of the limit. Uploads for later blocks leave it to the rest of an epoch.
+GUARANTEED_UPLOAD_SHARE = 0.1  # Of the limit, for a node with a heavy role.
 OPERATION_SHARE = 0.16  # Of the limit. A relay of operations can spend it even if no bytes are spare.
 DOWNLOAD_RESERVE_SHARE, SERVING_RESERVE_SHARE = 0.55, 0.8  # Of the reserve, what those accounts leave.
 

@@ -78,6 +78,7 @@ class TrafficBudget:
         self._reservations: dict[Hashable, tuple[TrafficAccount, int]] = {}
         self._reserved_bytes = self._view_reserve_bytes = 0
         self._usual_samples = deque([int(byte_table.USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
+        self._role_samples = self._usual_samples.copy()  # Without transfers of parts and catch-up.
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         # What the peers with credit can still send before a revocation reaches them.
         self.voter_exposure_bytes = self.other_exposure_bytes = 0
@@ -102,7 +103,9 @@ class TrafficBudget:
     def start_window(self, epoch: int = 0) -> None:
         """The mesh has finalized `epoch`. Open reservations and queued messages count against the new window too."""
         if not (self.is_extended() or self.lag_epoch_count):
-            self._usual_samples.append(self._count_usual_bytes())
+            self._usual_samples.append(usual_bytes := self._count_usual_bytes())
+            usual_bytes -= self._spent_bytes[TrafficAccount.BLOCK_DATA] + self._spent_bytes[TrafficAccount.EXCHANGE]
+            self._role_samples.append(usual_bytes + self._spent_bytes[TrafficAccount.MEMBERSHIP])
         self.window_index, self.epoch = self.window_index + 1, epoch
         self._reset_window()
         self.on_allowance()
@@ -175,6 +178,12 @@ class TrafficBudget:
         """Return what remains below the level of EXCHANGE once this window has had the traffic of a usual one."""
         expected_bytes = max(0, statistics.median_high(self._usual_samples) - self._count_usual_bytes())
         return self._count_free_bytes() - self._get_reserve_bytes(TrafficAccount.EXCHANGE) - expected_bytes
+
+    def count_upload_room(self) -> int:
+        """Return the uploads per window that this node's other roles leave. Repairs do not lower it."""
+        byte_count = self._limit_bytes - statistics.median_high(self._role_samples)
+        byte_count -= int(byte_table.SERVING_RESERVE_SHARE * self._view_reserve_bytes)
+        return max(byte_count, int(byte_table.GUARANTEED_UPLOAD_SHARE * self._limit_bytes))
 
     def get_spent_share(self, account: TrafficAccount) -> float:
         return self._spent_bytes[account] / (_LIMITS[account].max_share * self._window_limit_bytes)

@@ -33,6 +33,7 @@ from loom_mesh.network.path_messages import (
     Lookup,
     LookupReply,
     PathMessage,
+    Response,
     decode_path_message,
 )
 from loom_mesh.network.paths import AMPLIFICATION_FACTOR, PathManager
@@ -523,6 +524,8 @@ class Endpoint:
             self._paths.submit_message(introduction)
         body = msgspec.msgpack.encode(message)
         account = TrafficAccount.FINALITY if isinstance(message, Grant) else TrafficAccount.TRANSPORT
+        if isinstance(message, Response) and self._flow_control.is_notice_due(session):
+            account = TrafficAccount.FINALITY  # After silence, the peer would try to open the path again.
         is_prepaid = isinstance(message, Confirmation)
         return self._send_maintenance(session, address, Kind.PATH, body, None if is_prepaid else account, max_bytes)
 

@@ -74,6 +74,12 @@ class FlowControl:
             is_urgent = closed_account <= TrafficAccount.CONSENSUS and is_worthwhile and not is_known
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
 
+    def is_notice_due(self, session: Session) -> bool:
+        """Return whether `session` has just sent in a closed account, without knowing that it is closed."""
+        sender, closed_account = self._senders.get(session), self._budget.find_closed_account()
+        is_closed = sender and closed_account and closed_account <= sender.last_account
+        return bool(sender and is_closed and session is self._requester and sender.closed_account != closed_account)
+
     def record_reply(self, session: Session) -> None:
         """A short datagram to `session` will leave soon."""
         self._is_notice_due &= session is not self._requester

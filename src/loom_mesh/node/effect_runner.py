@@ -3,13 +3,10 @@
 import functools
 from collections.abc import Callable
 
-import msgspec
-
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.consensus_accounts import ConsensusAccounts
 from loom_mesh.node.environment import Environment, JobQueue
 from loom_mesh.node.message_router import MessageRouter
+from loom_mesh.node.message_sender import MessageSender
 from loom_mesh.node.services import Services
 from loom_mesh.overlay.effects import CancelMessages, RecordEvent, SendMessage, StartTimer, SubmitJob
 
@@ -19,8 +16,8 @@ class EffectRunner:
         self, environment: Environment, services: Services, router: MessageRouter, before_event: Callable[[], None]
     ) -> None:
         self._before_event = before_event
-        self._environment, self._services, self._router = environment, services, router
-        self._outbox, self._accounts = services.outbox, ConsensusAccounts(services.consensus)
+        self._environment, self._services = environment, services
+        self._outbox, self._sender = services.outbox, MessageSender(services, router)
         self._data_errors: dict[int, str] = {}  # By the `id` of each job that finalization waits for.
 
     def get_data_error(self) -> str | None:
@@ -32,7 +29,7 @@ class EffectRunner:
         for effect in self._outbox.take_effects():
             match effect:
                 case SendMessage():
-                    self._send_message(effect)
+                    self._sender.send_message(effect)
                 case StartTimer():
                     if effect.callback:
                         expire = functools.partial(self.run_event, effect.handle_expiry)
@@ -66,18 +63,3 @@ class EffectRunner:
         if not effect.queue.is_audit and effect.queue not in (JobQueue.DATA, JobQueue.TRAINING, JobQueue.SNAPSHOT):
             self._data_errors[id(effect)] = reason
         self._outbox.call_later(delay_seconds, functools.partial(self._outbox.emit, effect))
-
-    def _send_message(self, effect: SendMessage) -> None:
-        local, transport = self._services.local, self._environment.transport
-        payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
-        byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
-        credit_account = self._router.get_account(effect.message)
-        account = self._accounts.find_charged_account(effect.message) or effect.account
-        for receiver in effect.receivers:
-            peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
-            is_skipped = receiver == local.node_id or transport.is_throttled(peer.transport_key, credit_account)
-            if not is_skipped and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
-                transport.budget.message_bytes["sent", type(effect.message), account] += byte_count
-                transport.send_message(
-                    peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
-                )

@@ -108,6 +108,7 @@ class Poller:
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.neighbors: list[Peer] = []  # Their paths are open, so the first rounds spare the public nodes.
         self.is_retrying_round = False  # A quorum has recently signed a timeout, so the mesh is not in a pause.
+        self.has_failed_view = False  # The peers' observations of the tip have then expired too.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._planned_seconds = TimingEstimator(local.plan).estimate_timing().min_epoch_seconds
@@ -134,7 +135,7 @@ class Poller:
             self._recency.discard_initial_observation()
             self._confirmations = {key: item for key, item in self._confirmations.items() if item.epoch}
         self.update_local_state(local)
-        self._round_count, self._refused_base_epoch = 0, None
+        self._round_count, self._refused_base_epoch, self.has_failed_view = 0, None, False
         self._timers.cancel("behind")
         if local.state.epoch >= max(self._ledger.reported_epoch, self._ledger.state.epoch):
             # Peers confirm only what they have finalized. By the usual tick, a fast mesh would be ahead again.
@@ -449,6 +450,7 @@ class Poller:
             bool(is_needed)
             and not (state.is_finished or self._is_current(self._get_needed_base_epoch()))
             and self._ledger.state.epoch == state.epoch
+            and not (self.has_failed_view and state.epoch)
             and not 0 < state.epoch <= self._observed_epoch  # Peers have no later observation of the same tip.
         )
 

@@ -1,0 +1,70 @@
+"""Sends the messages that have their receiver's credit and that their account can pay for."""
+
+import dataclasses
+
+import msgspec
+
+from loom_mesh.chain.records import Certificate, Kind
+from loom_mesh.network.chunks import ChunkLease
+from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import (
+    BlockTemplate,
+    BroadcastSubscription,
+    Claim,
+    Contribution,
+    Message,
+    OperationPush,
+    ResultVote,
+)
+from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.node.consensus_accounts import ConsensusAccounts
+from loom_mesh.node.message_router import MessageRouter
+from loom_mesh.node.services import Services
+from loom_mesh.overlay.effects import SendMessage
+
+TURNOVER_HOPS = 10  # Between the starts of two nodes' windows, and the grant that follows.
+
+
+def _outlasts_window(message: Message) -> bool:
+    """Return whether `message` is still of use in the next window, and its sender would not repeat it soon."""
+    if isinstance(message, Certificate | Contribution):
+        return message.topic.kind == (Kind.COMMIT if isinstance(message, Certificate) else Kind.HEARTBEAT)
+    return isinstance(message, BlockTemplate | BroadcastSubscription | ChunkLease | Claim | OperationPush | ResultVote)
+
+
+class MessageSender:
+    def __init__(self, services: Services, router: MessageRouter) -> None:
+        self._services, self._router, self._accounts = services, router, ConsensusAccounts(services.consensus)
+
+    def send_message(self, effect: SendMessage, attempt: int = 0) -> None:
+        """A commit certificate causes messages while the windows at both ends are at their fullest. These wait."""
+        if not (refused := self._send_copies(effect)) or attempt >= TURNOVER_HOPS:
+            return
+        services, hop_seconds = self._services, self._services.local.timing.hop_seconds
+        is_ending = services.ledger.certified_epoch > services.transport.budget.epoch
+        has_begun = services.progress.count_idle_seconds() < TURNOVER_HOPS * hop_seconds
+        if (is_ending or has_begun) and _outlasts_window(effect.message):
+            rest = dataclasses.replace(effect, receivers=refused)
+            services.outbox.call_later(hop_seconds, lambda: self.send_message(rest, attempt + 1))
+
+    def _send_copies(self, effect: SendMessage) -> tuple[Peer, ...]:
+        """Return the receivers whose copies were refused."""
+        local, transport = self._services.local, self._services.transport
+        payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
+        byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
+        credit_account = self._router.get_account(effect.message)
+        account = self._accounts.find_charged_account(effect.message) or effect.account
+        refused = []
+        for receiver in effect.receivers:
+            if receiver == local.node_id:
+                continue
+            peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
+            has_credit = not transport.is_throttled(peer.transport_key, credit_account)
+            if has_credit and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
+                transport.budget.message_bytes["sent", type(effect.message), account] += byte_count
+                transport.send_message(
+                    peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
+                )
+            else:
+                refused.append(peer)
+        return tuple(refused)
