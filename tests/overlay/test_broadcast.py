@@ -205,3 +205,26 @@ def test_template_of_a_scheduled_leader_skips_the_climb_on_declared_paths(create
     assert all(sender == leader or (leader, sender) in copies for sender in first_senders)
     assert all(receiver in declared[sender] or sender in declared[receiver] for sender, receiver in copies)
     assert len(copies) <= 1.05 * 500
+
+
+def test_next_leader_receives_the_certificate_from_a_root(create_mesh):
+    mesh = create_mesh(100, 80, 320)
+    leader = max(range(180, 500), key=mesh.tree.get_arrival_time)
+    mesh.assignments = [SimpleNamespace(leader=0), SimpleNamespace(leader=leader)]
+    for _ in range(2):
+        mesh.run_epoch(origin=1)
+    copies = [(sender, receiver) for sender, receiver, item in mesh.network.sent_messages if type(item) is Certificate]
+    assert [sender in mesh.tree.roots for sender, receiver in copies if receiver == leader] == [True]
+
+
+def test_planned_parent_that_only_announces_is_tried_ever_more_rarely(create_mesh):
+    mesh = create_mesh(32)
+    leaf = max(range(32), key=mesh.tree.get_arrival_time)
+    (parent,), broadcast, is_parent = mesh.tree.list_sources(leaf), mesh.broadcasts[leaf], []
+    mesh.network.silent_nodes = {parent}
+    for epoch in range(1, 41):
+        is_parent.append(broadcast.get_neighbors().parents == [parent])
+        announcement = Announcement(Topic(Kind.COMMIT, epoch))
+        mesh.network.schedule_event(leaf, 0.4, mesh.deliver_message, parent, leaf, announcement)
+        assert mesh.run_epoch(origin=min(set(range(32)) - {leaf, parent})) == 32
+    assert 1 < sum(is_parent) <= 5

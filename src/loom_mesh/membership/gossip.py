@@ -49,7 +49,7 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
 from loom_mesh.overlay.bodies import derive_operation_id, hash_encoded_operation
-from loom_mesh.overlay.broadcast import REQUEST_DELAY_HOPS, REQUEST_TIMEOUT_HOPS, Broadcast
+from loom_mesh.overlay.broadcast import REQUEST_DELAY_HOPS, Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
@@ -63,6 +63,7 @@ HONEST_ROOT_COUNT = 2
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
+REQUEST_TIMEOUT_HOPS = 4
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.5  # To the subscribers, so that they get few announcements.

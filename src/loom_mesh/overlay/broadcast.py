@@ -49,7 +49,7 @@ ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths 
 LEADER_EPOCH_COUNT = 3  # A leader opens its paths this early.
 MAX_CLIMB_COPY_COUNT = 3  # From a node that receives this early, a climb is not worth new paths.
 REQUEST_DELAY_HOPS = 1.5
-REQUEST_TIMEOUT_HOPS = 4
+REQUEST_TIMEOUT_HOPS = 2.5
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
 
 
@@ -132,12 +132,14 @@ class Broadcast:
         self._messages = {item: held for item, held in self._messages.items() if item.topic.epoch >= epoch}
         self._missing = {item: missing for item, missing in self._missing.items() if item.topic.epoch > epoch}
         self._subscribers.update_trees(local.node_id, trees)
-        self._sources.handle_finalization(local, trees)
-        is_leader = any(item.leader == local.node_id for item in local.state.assignments[:LEADER_EPOCH_COUNT])
+        leaders = [item.leader for item in local.state.assignments[:LEADER_EPOCH_COUNT]]
         is_deep = self._tree.get_arrival_time(local.node_id) > MAX_CLIMB_COPY_COUNT
         self._shortcuts = ()
-        if is_deep and (is_leader or local.node_id in trees.core):
+        if is_deep and (local.node_id in leaders or local.node_id in trees.core):
             self._shortcuts = self._list_connectable_roots() or shuffle_nodes(trees.core, local.node_id)[:2]
+        # The template of the epoch after the open one waits for this epoch's prepare certificate.
+        early_sources = [node for node in self._shortcuts if node in self._tree.roots and local.node_id in leaders[1:2]]
+        self._sources.handle_finalization(local, trees, early_sources[:1])
         roots = self._list_connectable_roots() if epoch < self._origin_epoch + ORIGIN_EPOCH_COUNT else []
         self._outbox.emit(DeclarePeers("broadcast", [*self._sources.list_needed_peers(), *roots, *self._shortcuts]))
 

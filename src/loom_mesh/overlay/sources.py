@@ -7,7 +7,7 @@ after a delay that doubles, because the cause has often been further up the tree
 import itertools
 import random
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from loom_mesh.chain.broadcast_trees import BroadcastTrees, Stream
@@ -60,14 +60,19 @@ class Sources:
     def list_needed_peers(self) -> list[int]:
         return [node for node in self.nodes if self._silent_epoch_counts[node].bit_count() <= 1]
 
-    def handle_finalization(self, local: LocalState, trees: BroadcastTrees) -> None:
+    def handle_finalization(self, local: LocalState, trees: BroadcastTrees, early_sources: Sequence[int]) -> None:
+        """`early_sources` precede the planned parent for certificates."""
         self._local, self._trees, node_id = local, trees, local.node_id
         active_nodes = self._active_nodes - self.unanswered_nodes
         silent_nodes = [node for node in self.nodes if node not in active_nodes]
         self._active_nodes, self.unanswered_nodes = set(), set()
         self._failed_nodes.extend(node for node in silent_nodes if node in self._drawn_nodes)
+        for stream, parent in self._parents.items():
+            if parent in silent_nodes:
+                self._record_demotion(stream, parent)
         self._silent_epoch_counts = Counter({node: self._silent_epoch_counts[node] + 1 for node in silent_nodes})
         self._planned_nodes = [tree.list_sources(node_id) for tree in trees.trees]
+        self._planned_nodes[Stream.CONSENSUS][:0] = early_sources
         self._drawn_nodes = self._draw_backups(node_id) if node_id is not None and trees.has_node(node_id) else []
         self.nodes = list(dict.fromkeys(itertools.chain(*self._planned_nodes, self._drawn_nodes)))
         self.has_proven_source = not active_nodes.isdisjoint(self.nodes)
@@ -150,16 +155,19 @@ class Sources:
         if parent is None or (source == parent and not others):
             return
         source = min(others, key=self._silent_epoch_counts.__getitem__) if source == parent else source
+        self._record_demotion(stream, parent)
+        self._parents[stream], self._omission_counts[stream] = source, 0
+        self._send_changes()
+
+    def _record_demotion(self, stream: Stream, parent: int) -> None:
         if parent in self._planned_nodes[stream]:
             epoch, demotion = self._local.state.epoch, self._demotions.get(stream)
             count = 2
             if demotion and demotion.node_id == parent and epoch < demotion.end_epoch + DRAWN_SOURCE_EPOCHS:
                 count = min(MAX_DEMOTION_EPOCHS, 2 * demotion.epoch_count)
             self._demotions[stream] = _Demotion(parent, epoch + count, count)
-        elif parent in self._drawn_nodes:
+        elif parent in self._drawn_nodes and parent not in self._failed_nodes:
             self._failed_nodes.append(parent)
-        self._parents[stream], self._omission_counts[stream] = source, 0
-        self._send_changes()
 
     def _get_modes(self, node_id: int) -> tuple[DeliveryMode, DeliveryMode]:
         return self._get_mode(Stream.CONSENSUS, node_id), self._get_mode(Stream.OPERATIONS, node_id)
