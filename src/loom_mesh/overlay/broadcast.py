@@ -160,8 +160,8 @@ class Broadcast:
         if isinstance(message, Certificate):
             self._record_certificate(message, sender, sender in announcers)
         holders = {node_id, sender, *announcers}
-        is_repair = sender in announcers and sender in neighbors.sources
-        upward = [] if is_repair else self._list_upward_receivers(message, sender, neighbors)
+        is_from_above = sender in neighbors.sources and (sender in announcers or sender in neighbors.roots)
+        upward = [] if is_from_above else self._list_upward_receivers(message, sender, neighbors)
         receivers = [node for node in dict.fromkeys([*upward, *neighbors.children]) if node not in holders]
         self._messages[announcement] = _HeldMessage(message, set(receivers).difference(upward))
         self._send_message(receivers, message)
@@ -197,9 +197,7 @@ class Broadcast:
         if sender is not None:
             is_climbing = sender in neighbors.subscribers
             if self._local.node_id in neighbors.roots:  # An origin sends to all roots.
-                return (
-                    list(neighbors.parents) if is_climbing and not (is_certificate or sender in neighbors.roots) else []
-                )
+                return list(neighbors.parents) if is_climbing and not is_certificate else []
             shortcuts = () if is_climbing or sender in self.sources else self._shortcuts
             return [] if sender in neighbors.parents else list(shortcuts or neighbors.parents)
         is_direct = view >= DIRECT_VIEW or not self._sources.has_proven_source
@@ -275,9 +273,8 @@ class Broadcast:
         if sender in missing.announcers:
             return
         is_parent = sender in self._sources.list_parents(Stream.CONSENSUS)  # No push will follow.
-        missing.announcers.insert(0 if is_parent else len(missing.announcers), sender)
-        if is_parent or not (missing.asked_nodes and self._timers.is_scheduled(announcement)):
-            self._schedule_request(announcement, 0 if is_parent else self._estimate_push_delay(sender))
+        missing.announcers.append(sender)
+        self._schedule_request(announcement, 0 if is_parent else self._estimate_push_delay(sender))
 
     def _estimate_push_delay(self, announcer: int) -> float:
         """Return the seconds from an announcement until the parent's push is overdue."""
@@ -290,14 +287,14 @@ class Broadcast:
         self._timers.schedule(announcement, seconds, functools.partial(self._send_request, announcement))
 
     def _send_request(self, announcement: Announcement) -> None:
-        """Ask each announcer once, the sources first."""
+        """Ask each announcer once: the sources first, and the latest of them, since false announcements come early."""
         missing = self._missing.get(announcement)
         if missing is None or announcement in dict(self._deliveries):
             return
         if not (holders := [node for node in missing.announcers if node not in missing.asked_nodes]):
             return
         if sources := [node for node in holders if node in self.sources]:
-            self._sources.unanswered_nodes.add(holder := sources[0])
+            self._sources.unanswered_nodes.add(holder := sources[-1])
         else:
             holder = self._random.choice(holders)
         missing.asked_nodes.add(holder)

@@ -33,6 +33,7 @@ class Sources:
     def __init__(self, outbox: Outbox, local: LocalState, trees: BroadcastTrees, generator: random.Random) -> None:
         self._outbox, self._local, self._trees, self._random = outbox, local, trees, generator
         self._planned_nodes: list[list[int]] = [[] for _ in Stream]
+        self._early_nodes: Sequence[int] = ()
         self._drawn_nodes: list[int] = []  # The oldest first.
         self._failed_nodes: deque[int] = deque(maxlen=MAX_FAILED_SOURCE_COUNT)  # They are drawn last.
         self._active_nodes: set[int] = set()  # Those that sent anything in this epoch.
@@ -61,7 +62,7 @@ class Sources:
         return [node for node in self.nodes if self._silent_epoch_counts[node].bit_count() <= 1]
 
     def handle_finalization(self, local: LocalState, trees: BroadcastTrees, early_sources: Sequence[int]) -> None:
-        """`early_sources` precede the planned parent for certificates."""
+        """`early_sources` push proposals and certificates besides the parent."""
         self._local, self._trees, node_id = local, trees, local.node_id
         active_nodes = self._active_nodes - self.unanswered_nodes
         silent_nodes = [node for node in self.nodes if node not in active_nodes]
@@ -72,9 +73,9 @@ class Sources:
                 self._record_demotion(stream, parent)
         self._silent_epoch_counts = Counter({node: self._silent_epoch_counts[node] + 1 for node in silent_nodes})
         self._planned_nodes = [tree.list_sources(node_id) for tree in trees.trees]
-        self._planned_nodes[Stream.CONSENSUS][:0] = early_sources
+        self._early_nodes = early_sources
         self._drawn_nodes = self._draw_backups(node_id) if node_id is not None and trees.has_node(node_id) else []
-        self.nodes = list(dict.fromkeys(itertools.chain(*self._planned_nodes, self._drawn_nodes)))
+        self.nodes = list(dict.fromkeys(itertools.chain(*self._planned_nodes, self._drawn_nodes, early_sources)))
         self.has_proven_source = not active_nodes.isdisjoint(self.nodes)
         for stream in Stream:
             candidates = sorted(self.list_nodes(stream), key=lambda node: node not in active_nodes)
@@ -173,7 +174,7 @@ class Sources:
         return self._get_mode(Stream.CONSENSUS, node_id), self._get_mode(Stream.OPERATIONS, node_id)
 
     def _get_mode(self, stream: Stream, node_id: int) -> DeliveryMode:
-        if self._parents.get(stream) == node_id:
+        if self._parents.get(stream) == node_id or (stream == Stream.CONSENSUS and node_id in self._early_nodes):
             return DeliveryMode.PUSH
         return DeliveryMode.ANNOUNCE if node_id in self.list_nodes(stream) else DeliveryMode.NONE
 
