@@ -4,8 +4,8 @@
 of those nodes in a process of its own, which shares no cache, writes to SQLite and does the work of BLS. It omits
 sockets, threads and the learner. A recording stays valid as long as the nodes send the same datagrams.
 
-python -m benchmarks.node_cpu record scenarios/benchmark-4000.toml inputs.pickle --epochs 14 --shard-count 3
-python -m benchmarks.node_cpu replay inputs.pickle --first-epoch 6 [--profile nodes.prof]
+python -m benchmarks.node_cpu record scenarios/benchmark-4000.toml inputs.pickle --epochs 20 --shard-count 3
+python -m benchmarks.node_cpu replay inputs.pickle --first-epoch 12 [--profile nodes.prof]
 """
 
 import argparse
@@ -31,9 +31,11 @@ from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import BLS
 from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.node.garbage_collector import GarbageCollector
 from loom_mesh.node.vote_store import create_initial_log
 from loom_mesh.storage.disk import DiskStore
 from loom_mesh.testbed.simulator import mesh as mesh_module
+from loom_mesh.testbed.simulator import shared_learner
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
 from loom_mesh.testbed.simulator.scheduler import VirtualTimer
@@ -42,6 +44,7 @@ from loom_mesh.testbed.simulator.timeline import convert_scenario
 
 RECORDED_HOST_COUNT = 96
 SIGNATURE_POOL_SIZE = 1024
+CPU_SECONDS = Counter()  # Of the replayed node, by category.
 
 
 @dataclass
@@ -83,11 +86,17 @@ def record_inputs(options):
             print(f"recorded epoch {epoch - 1}", flush=True)
 
 
+def run_timed(name, function, *arguments):
+    start_time = time.thread_time()
+    result = function(*arguments)
+    CPU_SECONDS[name] += time.thread_time() - start_time
+    return result
+
+
 class ShadowScheme(LinearScheme):
     """Returns the results of the simulator's scheme, and also runs BLS on as many real keys and signatures."""
 
     def __init__(self, public_keys):
-        self.seconds = Counter()
         self._get_key = functools.cache(lambda public_key: BLS.derive_public_key(public_key[:32]))
         for public_key in public_keys:
             self._get_key(public_key)
@@ -95,25 +104,20 @@ class ShadowScheme(LinearScheme):
         self._signatures = [BLS.sign_message(secret, b"%d" % index) for index in range(SIGNATURE_POOL_SIZE)]
 
     def sign_message(self, secret_key, message):
-        self._run_timed("sign", BLS.sign_message, secret_key, message)
+        run_timed("sign", BLS.sign_message, secret_key, message)
         return super().sign_message(secret_key, message)
 
     def combine_signatures(self, signatures):
-        self._run_timed("combine", BLS.combine_signatures, list(map(self._get_signature, signatures)))
+        run_timed("combine", BLS.combine_signatures, list(map(self._get_signature, signatures)))
         return super().combine_signatures(signatures)
 
     def verify_signature(self, public_keys, message, signature):
         real_keys = list(map(self._get_key, public_keys))
-        self._run_timed("verify", BLS.verify_signature, real_keys, message, self._get_signature(signature))
+        run_timed("verify", BLS.verify_signature, real_keys, message, self._get_signature(signature))
         return super().verify_signature(public_keys, message, signature)
 
     def _get_signature(self, signature):
         return self._signatures[int.from_bytes(signature) % SIGNATURE_POOL_SIZE]
-
-    def _run_timed(self, name, function, *arguments):
-        start_time = time.thread_time()
-        function(*arguments)
-        self.seconds[name] += time.thread_time() - start_time
 
 
 class Replay:
@@ -122,10 +126,12 @@ class Replay:
     def __init__(self, options):
         config, self.last_epoch, recordings = pickle.loads(options.path.read_bytes())
         self.options, self.recordings = options, [Inputs(**item) for item in recordings[: options.node_count]]
+        shared_learner.CACHED_CHECKPOINT_COUNT = 1
         self.mesh = mesh = Mesh(config, 0)
         public_keys = [member.identity.public_key for member in mesh.genesis.members]
         self.scheme = mesh._scheme._scheme = ShadowScheme(public_keys)
         self.scheme.verify_signature(public_keys, b"", b"")  # Validating the genesis decodes every key.
+        mesh.learner.apply_delta = functools.partial(run_timed, "learner", mesh.learner.apply_delta)
         mesh.rules = ChainRules(mesh.genesis, self.scheme)
         state = mesh.rules.create_initial_state()
         mesh.rules.create_initial_state = lambda: state
@@ -136,14 +142,13 @@ class Replay:
         """Return the figures of one node, in milliseconds per epoch and megabytes."""
         inputs, mesh, options = self.recordings[index], self.mesh, self.options
         host, scheduler, profile = mesh.hosts[inputs.host_index], mesh.scheduler, cProfile.Profile()
-        samples, seconds, step_seconds = {}, self.scheme.seconds, []
+        samples, step_seconds, collector = {}, [], GarbageCollector()
 
         def record_event(_, name, fields):
             if name == "finalized":
-                start_time = time.thread_time()
-                gc.collect()  # As the runtime does.
-                seconds["gc"] += time.thread_time() - start_time
-                samples[fields["epoch"]] = Counter(seconds, total=time.thread_time())
+                run_timed("gc", collector.collect_if_due, fields["epoch"])
+                samples[fields["epoch"]] = Counter(CPU_SECONDS, total=time.thread_time())
+                samples[fields["epoch"]]["total"] -= samples[fields["epoch"]].pop("learner", 0)
                 if fields["epoch"] == options.first_epoch:
                     step_seconds.clear()
                     if options.profile:
@@ -197,7 +202,7 @@ def replay_inputs(options):
     with multiprocessing.get_context("fork").Pool(options.process_count, maxtasksperchild=1) as pool:
         results = pool.map(run_node, range(len(REPLAY.recordings)), chunksize=1)
     finished = {index: figures for index, figures in enumerate(results) if figures}
-    print(f"{len(finished)} of {len(results)} nodes reached epoch {REPLAY.last_epoch}; CPU ms per epoch:")
+    print(f"{len(finished)} of {len(results)} nodes reached epoch {REPLAY.last_epoch}. Milliseconds per epoch:")
     for name in dict.fromkeys(name for figures in finished.values() for name in figures):
         values = [figures.get(name, 0) for figures in finished.values()]
         mean, median = statistics.mean(values), statistics.median(values)
@@ -214,10 +219,10 @@ def main():
     commands = parser.add_subparsers(required=True)
     record, replay = commands.add_parser("record"), commands.add_parser("replay")
     record.add_argument("scenario", type=Path)
-    record.add_argument("--epochs", type=int, default=14)
+    record.add_argument("--epochs", type=int, default=20)
     record.add_argument("--shard-count", type=int, default=1)
     record.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    replay.add_argument("--first-epoch", type=int, default=6, help="earlier epochs are the warm-up")
+    replay.add_argument("--first-epoch", type=int, default=12, help="earlier epochs are the warm-up")
     replay.add_argument("--node-count", type=int, default=RECORDED_HOST_COUNT)
     replay.add_argument("--process-count", type=int, default=1)
     replay.add_argument("--profile", type=Path, help="file for the cProfile statistics of all nodes")
