@@ -5,12 +5,13 @@ misses under distinct leaders, or few misses and the reports of drawn witnesses,
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import KeysView, Mapping
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.assignment import count_required_leaders
 from loom_mesh.chain.bitmaps import decode_mask, select_members
+from loom_mesh.chain.caching import cache_recent_calls
 from loom_mesh.chain.records import Absence, Attendance, Certificate, Kind, Operation, Presence, Topic
 from loom_mesh.chain.signing import Verifier, build_operation_message
 from loom_mesh.chain.state import Assignment, ChainState
@@ -23,6 +24,7 @@ WITNESS_COUNT = 10
 WITNESS_THRESHOLD = 6
 MAX_REPORT_AGE_EPOCHS = 2
 MAX_ATTENDANCE_LEADER_COUNT = 64
+CACHED_ATTENDANCE_COUNT = 32  # A node orders and applies each pending one several times per epoch.
 MAX_CLEARING_COUNT = 2  # Attendances in a block that only cancel misses. More could displace the one that counts them.
 
 
@@ -39,16 +41,18 @@ def can_count_misses(state: ChainState, attendance: Attendance) -> bool:
     return decode_mask(attendance.aggregate.signers).bit_count() >= compute_quorum(len(assignment.registry))
 
 
-def _list_missing_nodes(assignment: Assignment, attendance: Attendance) -> list[int]:
-    registry = assignment.registry
-    return select_members(~decode_mask(attendance.aggregate.signers) % (1 << len(registry)), registry)
+@cache_recent_calls(CACHED_ATTENDANCE_COUNT)
+def _select_missing_nodes(registry: tuple[int, ...], attendance: Attendance) -> KeysView[int]:
+    """Return them in ascending order."""
+    mask = ~decode_mask(attendance.aggregate.signers) % (1 << len(registry))
+    return dict.fromkeys(select_members(mask, registry)).keys()
 
 
 def _select_cancelled_misses(
     miss_counts: Mapping[int, int], assignment: Assignment, attendance: Attendance, age: int
 ) -> dict[int, int]:
     """A heartbeat from before a node's first miss says nothing about its absence."""
-    missing, min_count = set(_list_missing_nodes(assignment, attendance)), max(0, age) + 1
+    missing, min_count = _select_missing_nodes(assignment.registry, attendance), max(0, age) + 1
     return {
         node_id: count
         for node_id, count in miss_counts.items()
@@ -96,7 +100,7 @@ class AbsenceEditor:
         self._clearing_count += not counts_misses
         if counts_misses:
             self._attendance_epoch = epoch
-            for node_id in _list_missing_nodes(assignment, attendance):
+            for node_id in _select_missing_nodes(assignment.registry, attendance):
                 if self._verifier.accounts[node_id].presence_epoch < epoch:
                     self._missed[node_id] = self._missed.get(node_id, 0) + 1
         return True
