@@ -32,10 +32,7 @@ def list_violations_besides_traffic(simulation):
     return [item for item in simulation.monitor.records.violations if item.invariant != "traffic"]
 
 
-STALLS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="certificates wait for the public node's window")
-
-
-@pytest.mark.parametrize("seed", [0, 1, 2, 5, pytest.param(12, marks=STALLS)])
+@pytest.mark.parametrize("seed", [0, 1, 2, 5, 9, 12])
 def test_bare_quorum_with_one_public_node_finalizes(seed):
     simulation, _ = start_mesh(seed)
     hosts = random.Random(seed).sample(simulation.hosts, NODE_COUNT)

@@ -17,7 +17,7 @@ from loom_mesh.overlay.timers import Timers
 
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
-PREPARE_PHASES, LATER_PROPOSAL_PHASES, LATE_BLOCK_PHASES = 3.5, 2, 1.5
+PREPARE_PHASES, LATER_PROPOSAL_PHASES, LATE_BLOCK_PHASES = 4.5, 2, 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 5
 

@@ -81,6 +81,7 @@ class Aggregation:
         self._vote_time, self._is_complete = math.inf, False
         self._start_time = outbox.time()
         self._unacknowledged: dict[tuple[int, int, int], int] = {}  # The signer count, by sender, level and index.
+        self._acknowledged_children: dict[int, None] = {}
         self._schedules: dict[VoteRange, ReportSchedule] = {}
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
 
@@ -159,6 +160,10 @@ class Aggregation:
         self._pools.setdefault(parent, {})[digest] = pool
         self._handle_improvement(parent, digest)
 
+    def list_acknowledged_children(self) -> list[int]:
+        """They repeat nothing to this node, so it does not learn whether they get the certificate."""
+        return list(self._acknowledged_children)
+
     def count_votes(self) -> int:
         return max((pool.signer_count for pools in self._pools.values() for pool in pools.values()), default=0)
 
@@ -203,6 +208,7 @@ class Aggregation:
         if sender == self._local.node_id:
             self.handle_acknowledgement(sender, reply)
         else:
+            self._acknowledged_children[sender] = None
             self._outbox.send_message([sender], reply, TrafficAccount.CONSENSUS)
 
     def _combine_pool(self, pool: _Pool) -> Aggregate:
