@@ -21,7 +21,7 @@ epochs. [protocol.md](../docs/protocol.md#aggregation-and-broadcast) has the rul
 | 15% stopped, attackers hoard roles | 32.8, 16.5 | 3.6 + 2.1, 3.2 + 4.0 |
 | 20% stopped, the same | 26.9, 18.3 | 2.5 + 1.8, 3.5 + 5.5 |
 
-**The tree halves the worst load, but it is not faster.** It has three levels here, where the old one had two, and the first epoch after a mass stop waits for the
+**The tree halves the worst load, but it was not faster** until [its reports changed](vote-latency.md). It has three levels here, where the old one had two, and the first epoch after a mass stop waits for the
 failover. The mean node pays 0.4 kB more. Only the first two rows have a baseline from the same commit.
 
 | Later runs (S) | Busiest node's votes | Prepare + commit, s | Worst window |
@@ -62,7 +62,7 @@ The model had gained 11 s from reporting at the share. The product already repor
   They now wait for a pause in which the transport hears no public node.
 - **A bare quorum of 48 with one of ten public nodes** stalled with the old tree too (3 of 3 seeds). Routes now prefer the signers of the latest certificate, and
   later rounds return to the tree if only one relay signs. That shortened the slowest epoch of seeds 1 and 4 from over 1,400 s to 450 and 120 s.
-  **It is still open:** certificates reach the voters only as fast as the public node's window renews, and 3 of 10 further seeds fail.
+  Certificates still reached the voters only as fast as the public node's window renewed, and 3 of 10 further seeds failed; [see the later changes](failed-views.md#a-bare-quorum).
 
 ## Not built
 
@@ -98,5 +98,7 @@ Per node and epoch (C). A tenth of the leaders is hostile (`h`), and so are 13% 
 - **Twelve misses:** `c' (h + (1 - h) p⁴)⁶`. A node sees a miss three epochs late. Each of the last six misses needs a hostile leader, or two hostile drawn relays for its
   heartbeat and two for its `Presence`.
 - **Witnesses:** `(c + h²)(c + h) h w`. Three misses come from alternating sets, the last leader omits the `Presence`, and six of ten witnesses are hostile (`w` = 1.5e-4).
+
+The [later choice of aggregators](vote-latency.md#who-aggregates) raises `q` to 24% if all attackers declare the preferred class, and then `p` is 0. The first row becomes 0.083, 2e-8 and 2.6e-7.
 
 Both assume that honest aggregators run, and that the `Presence` reaches the honest witnesses. In 16 epochs with 256 nodes, no running honest node missed two attendances in a row (S).

@@ -1,0 +1,58 @@
+# Views that honest nodes fail
+
+**S**: simulated with `benchmark-4000.toml`, one seed. **R**: real processes. **C**: calculated.
+
+## Problem
+
+One epoch that locked a block and still reached view 2 caused 18 of 31 overruns in 900 epochs of 512 nodes (R). With 30% churn, about 2% of the leaders have stopped (C), so
+their cost is the 99th percentile of the epoch time.
+
+A trace of a silent leader among 1,500 nodes showed how that happens (S). The epoch took 22 s from the quorum's delta to its block, where a healthy one needs 6.
+Each view timer starts with the node's own delta, and those were 10 s apart. The leader of view 1 was late, so 80% of the nodes were in view 2 before its proposal arrived.
+Only a late third leader saved the view. Whenever a proposal reaches nodes between their vote and its lock, they vote again, and can then no longer commit that lock.
+
+## Changes
+
+| Cause | Change |
+|---|---|
+| A missing template was awaited for the spread of the delta, although its leader needs no delta | One phase |
+| View 1 was as short as view 0, although two leaders' timers differ and its body has not travelled | One more phase |
+| The spread was measured as 3 s, its floor, while the first voter was 9 s early | At least 1.5 phases, which grow with the mesh |
+| A node with the template but not all parts left view 0 long before those that had voted | It waits as long as they do |
+| A template that is late by less than a phase gets a quorum, and then its voters follow the next proposal | After such a vote, the open view waits 1.5 phases. Both messages take the same tree, so most nodes see them in the same order |
+| A slow commit phase made the next leader propose the lock again, for two more phases of bytes | Twelve phases instead of five, unless a later view has a proposal. Without one, no honest node has left the lock's view |
+| Faster phases shortened every timer | A view with a block lasts 4.5 phases instead of 3.5 |
+
+A silent leader among 1,100 nodes now takes 7.9 s from the quorum's delta to its block, against 3.3 to 4.6 s in healthy epochs, and causes no vote (S). The faster phases account for
+a part of that gain. The changes of the timers were not measured singly on a mesh; the last three have scripted tests.
+
+**Safety.** Every change only delays or hastens a timer of `Pacemaker`, which selects among the votes that `Voter` permits. No node proposes or votes before the parent's commit certificate.
+
+**Cost.** A hostile leader that times its template against the next proposal splits the votes for 1.5 phases. One that sends a template and withholds the proposal for an incomplete delta
+costs 4.5 phases instead of one.
+
+## Rejected without a measurement
+
+- **A template for view 1.** A stopped leader would cost nothing, since its template is missing long before the delta arrives. But the second leader would reveal its beacon value earlier than today.
+- **The next leader proposes the block that it voted for.** A late lock would then not conflict with it. But that leader could choose between two beacon values that it knows.
+- **Leaders without missed heartbeats.** It saves 5 s in under 1% of the epochs, and attackers can cause misses.
+- **Never leaving a locked view.** The way out is then a timeout certificate, which costs one phase more than a repeated proposal.
+
+## Escalation
+
+A late certificate made each voter send its status to two drawn public nodes, over new paths, and each cell whose aggregators had full windows send all its voters to two more. In a large
+mesh most delays affect everybody, and a lost cell is under 1% of the votes. So a range with under a tenth of the voters is *dispensable* while 85% of the nodes are present. Before the first
+timeout certificate, its voters fail over only to the other set, escalate after six overdue times instead of 2.5, and first ask their own aggregators for lost messages.
+Meshes of up to about 300 nodes have no such ranges besides those of symmetric NATs.
+
+@STOP@
+
+## A bare quorum
+
+With 48 nodes, exactly a quorum and one public node, 4 of 12 seeds had an epoch of over 700 s (S). In one, all commit votes of view 3 had been cast, but the timeout certificate of that round arrived first, and the next
+vote abandoned their aggregation. In others, voters got certificates 50 to 100 s late: they repeat nothing to aggregators that have acknowledged them, and their broadcast sources were down.
+
+After a timeout certificate, the commit votes for the lock now continue. An aggregator that has signed a timeout sends its status to the children that it has acknowledged once it holds the certificate.
+Those four seeds then finalized, as did three others. **Their epochs still take 22 to 490 s,** because the public node's window carries all lookups and the reports of its cell.
+
+What failed: the root's children added a running public node as their first standby. One seed became faster, and another stalled.

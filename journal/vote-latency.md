@@ -1,0 +1,79 @@
+# The way up: milestones
+
+**M**: the product's aggregation alone on modelled links, `benchmarks/aggregation_latency.py`, 4,000 nodes, mean of three seeds. **S**: a simulated mesh of
+`benchmark-4000.toml`, one seed. **R**: real processes. **C**: calculated. *Latency* runs from the vote that completes a quorum to the first certificate.
+
+## Problem
+
+At 4,000 nodes, each vote phase took 7 to 7.5 s of an epoch of 32 s (R). About 3 s of that was the way up (M).
+
+The limit (C): a vote passes four uplinks. Each needs 80 ms for 160 bytes and 40 ms of propagation, which makes **0.5 s**. A bulk datagram ahead of it takes
+0.66 s, so links that are busy 40% of the time add another 0.55 s. Downlinks are free, so a large fan-in costs bytes but no time, and one level fewer would gain only 0.25 s.
+
+The rest was waiting. A range reported once it held its share of a quorum. The root then needed *every* range to reach its share, or a timer at each level to
+deliver the surplus of others. A cell of 27 scatters by 9 points around the mesh's share, so the last of 150 cells reaches 67% when the mesh has 90%.
+
+## Decision
+
+A range reports at up to six counts within 2.75 standard deviations of its share (`overlay/report_schedule.py`). The aggregators of a set hold the same votes, so they take these
+milestones in turns: the copies that existed for robustness now also give resolution, and a stopped aggregator only makes it coarser.
+
+| M | Latency, s: before, after | Busiest node, kB |
+|---|---|---|
+| Votes with a standard deviation of 1 s | @A@ |
+| 2.5 s, as when they follow the delta | @B@ |
+| 20% stopped, first epoch | @C@ |
+
+| S | Way up, prepare + commit, s | Way down | Note |
+|---|---|---|---|
+| 1,500 nodes, before | 2.0 + 2.1 | 2.0 + 2.4 | |
+| 1,100 nodes, after | 1.4 + 1.2 | 1.2 + 1.3 | With the [new broadcast](broadcast-trees.md) |
+
+## Each step (M, 1 s)
+
+| Change | Latency, s | Busiest node, kB | Verdict |
+|---|---|---|---|
+| None | 2.89 | 9.1 | |
+| Six milestones at every level | 1.95 | 9.1 | Taken |
+| Also no public aggregators | 1.86 | 9.3 | Taken |
+| Also above the planned rate at levels 2 to 4 | 1.61 | 9.2 | Only for the root |
+| Also above it in cells, and above 1.5 times higher up | 1.45 | 9.1 | Rejected: the broadcast needs those nodes |
+| The fourth row with 4, 3 and 3 milestones by level | 2.08 | 5.5 | About that after a failed view |
+| The fourth row with 6, 9 and 9 | 1.54 | 13.3 | Rejected |
+| The fourth row with 24, 30 and 30 | 1.72 | 39.6 | Slower: the reports queue behind each other |
+| The final choice of nodes, six milestones | 1.56 | 10.3 | |
+| **At most 32 milestones per parent** | 1.90 | 6.9 | Taken: the cap outranks 0.3 s |
+
+Wrong guess: that the levels and their uplinks were the cost. The fastest uplinks everywhere gain 0.4 s, and the schedule 0.9 s.
+
+## Who aggregates
+
+Public nodes had the worst windows, since they also supply symmetric NATs and newcomers. They now aggregate only the cells that need them. Nodes above 1.3 times
+the planned rate are left to the broadcast; the vote tree had taken 45% of them (C). The root sends certificates of 620 bytes, so two of each set are such nodes.
+
+Rates and classes are only declared. If all attackers declare the preferred class, they hold 24% of the lower roles instead of 13%, or 44% of the fast roots (C).
+The third root of a set therefore comes from the other class, so one declaration cannot capture a set. [The bounds on evictions](vote-tree.md#evictions) change little.
+
+## Heartbeats
+
+An upper aggregator received more heartbeats than votes: 6.5 against 5.2 kB of payload (S, 1,500 nodes). Each late heartbeat made all aggregators of every level report again.
+A range now first reports when all its children have, and only one aggregator of its set passes on a gain of under a tenth. A standby after a miss had also doubled the
+votes of a cell's aggregator for 32 epochs; in a dispensable range it now gets only the heartbeats.
+
+## Smaller certificates: not built
+
+The signers take 460 of 620 bytes, which is their entropy at two thirds. With 240 bytes fewer, 68% of the nodes hold a certificate 0.7 s earlier (the broadcast's model).
+
+| Option | Signers, bytes | Cost |
+|---|---|---|
+| Wait for 85% of the votes | 305 (C) | 0.4 s or more, for a gain of 0.45 s |
+| Cells report only whole pairs of voters; triples | 230; 153 (C) | It needs 82%; 87% of the votes. The net gain is 0.3 s after a certificate. After a delta, those votes take 1 to 2 s longer (S) |
+| The best code that drops signers, at 85% | 140 (C) | The same wait, and a search of about 800 code words per cell |
+| Code each bit by the node's usual arrival time in the broadcast | 316 to 365 (the broadcast's model) | Only commit votes follow that order. It gains 0.35 s, and a verifier needs the broadcast's tree |
+| Against the previous certificate | 443 (S, [earlier](lean-overlay.md)) | |
+
+Every code that is small needs nearly all votes, and the last of them cost as much time as the bytes save. The best case is 0.6 s of a cycle of about 8 s.
+
+## What remains
+
+Of 1.9 s (M), 0.5 s are transmission and propagation, 0.55 s bulk datagrams (C), and the rest the distance between milestones. Finer ones cost the upper aggregators 3 kB per 0.3 s.
