@@ -15,7 +15,7 @@ Only a late third leader saved the view. Whenever a proposal reaches nodes betwe
 
 | Cause | Change |
 |---|---|
-| A missing template was awaited for the spread of the delta, although its leader needs no delta | One phase |
+| A missing template was awaited for the spread and a phase, although its leader needs no whole delta | The longer of the two. One phase alone failed about 1 in 100 honest views of 24 nodes, whose leader saw the first part late (S) |
 | View 1 was as short as view 0, although two leaders' timers differ and its body has not travelled | One more phase |
 | The spread was measured as 3 s, its floor, while the first voter was 9 s early | At least 1.5 phases, which grow with the mesh |
 | A node with the template but not all parts left view 0 long before those that had voted | It waits as long as they do |
@@ -23,7 +23,7 @@ Only a late third leader saved the view. Whenever a proposal reaches nodes betwe
 | A slow commit phase made the next leader propose the lock again, for two more phases of bytes | Twelve phases instead of five, unless a later view has a proposal. Without one, no honest node has left the lock's view |
 | Faster phases shortened every timer | A view with a block lasts 4.5 phases instead of 3.5 |
 
-A silent leader among 1,100 nodes now takes 7.9 s from the quorum's delta to its block, against 3.3 to 4.6 s in healthy epochs, and causes no vote (S). The faster phases account for
+A silent leader among 1,100 nodes took 7.9 s with that single phase, from the quorum's delta to its block, against 3.3 to 4.6 s in healthy epochs, and causes no vote (S). The faster phases account for
 a part of that gain. The changes of the timers were not measured singly on a mesh; the last three have scripted tests.
 
 **Safety.** Every change only delays or hastens a timer of `Pacemaker`, which selects among the votes that `Voter` permits. No node proposes or votes before the parent's commit certificate.

@@ -60,6 +60,9 @@ An upper aggregator received more heartbeats than votes: 6.5 against 5.2 kB of p
 A range now first reports when all its children have, and only one aggregator of its set passes on a gain of under a tenth. A standby after a miss had also doubled the
 votes of a cell's aggregator for 32 epochs; in a dispensable range it now gets only the heartbeats.
 
+Attendances of 4,000 nodes missed 2% of the registry while the windows were light, and 14% once they filled (R). The misses were single nodes, not ranges, and the old schedule had them too.
+Heartbeats left at the commit certificate, when windows are fullest, and queued behind operations and parts. They now leave 0.6 phases later, with the priority of votes.
+
 ## Smaller certificates: not built
 
 The signers take 460 of 620 bytes, which is their entropy at two thirds. With 240 bytes fewer, 68% of the nodes hold a certificate 0.7 s earlier (the broadcast's model).

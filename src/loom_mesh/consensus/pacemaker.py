@@ -128,7 +128,7 @@ class Pacemaker:
             return 0.0
         if self.view == 0 and has_task and self.held_share:
             if self._proposals.template is None and self.held_share == 1:
-                return phase_seconds  # The leader signs it before it holds the delta, so the spread does not delay it.
+                return max(spread_seconds, phase_seconds)  # The leader signs it once the first parts travel.
             if self._proposals.template and self.held_share < 1:  # A vote in view 1 could split those for its block.
                 return spread_seconds + PREPARE_PHASES * phase_seconds
         if self.held_share or not has_task:  # Without a task, each node's own timer ends the wait.

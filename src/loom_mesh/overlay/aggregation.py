@@ -317,7 +317,7 @@ class Aggregation:
     def _send_contribution(self, contribution: Contribution, aggregators: Sequence[int]) -> None:
         aggregators = list(dict.fromkeys((*aggregators, *self._routes.list_substitutes())))
         node_id = self._local.node_id
-        priority = Priority.CONTROL if self._on_certificate else Priority.URGENT
+        priority = Priority.CONTROL  # Behind operations or parts, a heartbeat would miss its cell's report.
         if not (self._on_certificate or contribution.level) and node_id in self._local.state.missed_heartbeats:
             priority = Priority.LIVENESS
         self._outbox.send_message(aggregators, contribution, TrafficAccount.CONSENSUS, priority)

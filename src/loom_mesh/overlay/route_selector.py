@@ -9,7 +9,7 @@ from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange
+from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange, VoteTree
 from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT, Route, extend_route
 
@@ -46,7 +46,7 @@ class RouteSelector:
         if tree.starts_with_relays:
             return self._select_relay_route(tree, parent)
         candidates, fixed_count = tree.list_candidates(parent), len(parent.aggregators)
-        miss_count = self._count_misses(parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
+        miss_count = self._count_misses(tree.vote_tree, parent, signers) if tree.topic.kind == Kind.HEARTBEAT else 0
         copy_count = parent.copy_count + (miss_count > 0 or self._needs_standby(tree, parent))
         aggregators, relays = candidates[:fixed_count], candidates[fixed_count:]
         if miss_count >= DRAWN_MISS_COUNT:  # The standbys last as long as the aggregators, so they may be hostile too.
@@ -75,12 +75,12 @@ class RouteSelector:
     def _select_suspects(self, nodes: Sequence[int], view: int) -> set[int]:
         return {node for node in nodes if not self.is_recent_signer(node, view)}
 
-    def _count_misses(self, parent: VoteRange, signers: Sequence[int]) -> int:
+    def _count_misses(self, tree: VoteTree, parent: VoteRange, signers: Sequence[int]) -> int:
         """Return the usual miss count of `signers`. Heartbeats without a quorum count none, so their delay does."""
         if miss_count := statistics.median_low(self.state.missed_heartbeats.get(node, 0) for node in signers):
             self._miss_epochs[parent.level] = self.state.epoch
-        is_attendance_late = self.state.epoch - self.state.attendance_epoch > LATE_ATTENDANCE_EPOCHS
-        return max(miss_count, is_attendance_late + (self._is_attendance_overdue() and not parent.parent))
+        age = self.state.epoch - self.state.attendance_epoch - max(0, tree.root.level - 2)  # Deep trees take longer.
+        return max(miss_count, (age > LATE_ATTENDANCE_EPOCHS) + (age > MAX_ATTENDANCE_AGE_EPOCHS and not parent.parent))
 
     def _select_relay_route(self, tree: AggregationTree, parent: VoteRange) -> Route:
         candidates, view = tree.list_candidates(parent), tree.topic.index
