@@ -19,7 +19,7 @@ class TrafficAccount(IntEnum):
 
     FINALITY = auto()  # Obtains the commit certificate, which starts the next window. It needs no credit.
     DECISION = auto()  # What ends an epoch: leaders' views, commit votes, the first timeouts and the default block.
-    CONSENSUS = auto()  # Views that are likely to fail, attestations and heartbeats.
+    CONSENSUS = auto()  # The views of later rounds, attestations and heartbeats.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations, claims of credit, and queries about stored history.

@@ -17,7 +17,7 @@ from loom_mesh.network.messages import (
     ResultVote,
 )
 from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.consensus_accounts import ConsensusAccounts
+from loom_mesh.node.consensus_accounts import find_charged_account
 from loom_mesh.node.message_router import MessageRouter
 from loom_mesh.node.services import Services
 from loom_mesh.overlay.effects import SendMessage
@@ -34,7 +34,7 @@ def _outlasts_window(message: Message) -> bool:
 
 class MessageSender:
     def __init__(self, services: Services, router: MessageRouter) -> None:
-        self._services, self._router, self._accounts = services, router, ConsensusAccounts(services.consensus)
+        self._services, self._router = services, router
 
     def send_message(self, effect: SendMessage, attempt: int = 0) -> None:
         """A commit certificate causes messages while the windows at both ends are at their fullest. These wait."""
@@ -53,7 +53,7 @@ class MessageSender:
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
         credit_account = self._router.get_account(effect.message)
-        account = self._accounts.find_charged_account(effect.message) or effect.account
+        account = find_charged_account(effect.message) or effect.account
         refused = []
         for receiver in effect.receivers:
             if receiver == local.node_id:

@@ -46,7 +46,7 @@ from loom_mesh.network.messages import (
     UnloggedPollReply,
     ViewStatus,
 )
-from loom_mesh.node.consensus_accounts import ConsensusAccounts
+from loom_mesh.node.consensus_accounts import get_certificate_account, get_proposal_account, get_vote_account
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.later_certificates import EarlyCertificateReceived
 from loom_mesh.node.message_router import MessageRouter, create_receiver
@@ -75,16 +75,15 @@ def _add_consensus_routes(
         if certificate.topic.epoch == services.tip.state.epoch + 2:
             services.outbox.emit(EarlyCertificateReceived(node_id, certificate))
 
-    accounts = ConsensusAccounts(services.consensus)
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
-    router.add_route(Contribution | Acknowledgement, accounts.get_vote_account, consensus)
-    router.add_route(Proposal | BlockTemplate, accounts.get_proposal_account, consensus)
+    router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
+    router.add_route(Proposal | BlockTemplate, get_proposal_account, consensus)
     router.add_route(BroadcastSubscription | BodyRequest, None, consensus)
-    router.add_route(Announcement | BroadcastRequest, accounts.get_certificate_account, consensus)
+    router.add_route(Announcement | BroadcastRequest, get_certificate_account, consensus)
     router.add_route(ViewStatus, POLLING, consensus)
     router.add_route(
         Certificate,
-        accounts.get_certificate_account,
+        get_certificate_account,
         create_receiver(senders.match_account, compare_certificate),
         consensus,
         create_receiver(senders.match_ticket_holder, signing.handle_newcomer_certificate),
