@@ -191,3 +191,24 @@ def test_traffic_of_earlier_windows_takes_nothing_from_uploads(budget, counters,
 def test_operations_keep_their_guarantee_in_a_window_without_spare_bytes(budget, counters):
     run_windows(budget, counters, [LIMIT_BYTES] * 5)
     assert budget.get_available_bytes(TrafficAccount.MEMBERSHIP) == 0.16 * LIMIT_BYTES
+
+
+def test_datagrams_for_the_previous_process_count_only_in_the_first_window_and_within_a_bound(budget):
+    counted_bytes = []
+    for _ in range(2):
+        for _ in range(1000):
+            budget.record_undecryptable(1000)
+        counted_bytes.append(LIMIT_BYTES - budget.get_available_bytes(TrafficAccount.BLOCK_DATA))
+        budget.start_window()
+    assert counted_bytes == [15_000, 0]
+
+
+def test_other_roles_lower_the_room_for_uploads_but_repairs_do_not(budget, counters):
+    budget.set_view_reserve(25_000)
+    room_bytes = []
+    for role_bytes, repair_bytes in ((30_000, 0), (30_000, 25_000), (50_000, 0), (90_000, 0)):
+        for _ in range(7):
+            assert budget.try_spend(TrafficAccount.BLOCK_DATA, repair_bytes)
+            run_windows(budget, counters, [role_bytes + repair_bytes])
+        room_bytes.append(budget.count_upload_room())
+    assert room_bytes == [50_000, 50_000, 30_000, 10_000]

@@ -67,6 +67,7 @@ SLACK_SHARE = 1 / byte_table.USABLE_CAP_SHARE - 1  # From the limit to the cap.
 SPENT_SLACK_SHARE = 0.02  # See `try_spend_slack`.
 REVOCATION_SHARE = 0.025  # Peers lose their credit this far below an account's level, so that replies still fit.
 MAX_EXPOSURE_SHARE = 0.18  # Many keys could otherwise close all accounts with one message each.
+MAX_STALE_SHARE = 0.15  # See `record_undecryptable`.
 RENEWAL_SHARE = 0.5  # Per period of a stall, or missed epoch. P5 allows the whole cap for each.
 MAX_INBOUND_SHARE = 0.7  # In a window that has exceeded the cap, further unrequested bytes close no account.
 USUAL_SAMPLE_COUNT = 7
@@ -89,7 +90,7 @@ class TrafficBudget:
     def _reset_window(self) -> None:
         self._start_sent_bytes, self._start_received_bytes = self._counters.sent_bytes, self._counters.received_bytes
         self._window_limit_bytes = self._limit_bytes  # With its renewals.
-        self._requested_bytes = self._excluded_bytes = self._opening_bytes = 0
+        self._requested_bytes = self._excluded_bytes = self._stale_bytes = self._opening_bytes = 0
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
         self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
         self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
@@ -137,6 +138,11 @@ class TrafficBudget:
     def exclude_dropped(self, byte_count: int) -> None:
         """No account pays for `byte_count` received bytes that were dropped, or that no honest peer would send."""
         self._excluded_bytes += byte_count
+
+    def record_undecryptable(self, byte_count: int) -> None:
+        """After a restart, the peers still use the keys of the previous process. Later, only a flood has such bytes."""
+        if not self.window_index and self._stale_bytes < MAX_STALE_SHARE * self._limit_bytes:
+            self._stale_bytes += byte_count
 
     def exclude_relayed(self, byte_count: int) -> None:
         """This node has received `byte_count` bytes for another one, and forwards them. No account pays."""
@@ -284,7 +290,8 @@ class TrafficBudget:
     def _count_inbound_bytes(self) -> int:
         """Leave out floods, and what the epochs of a resync pay for."""
         resync_bytes = self.lag_epoch_count and min(self._get_lag_bytes(), self._spent_bytes[TrafficAccount.RESYNC])
-        return self._counters.received_bytes - self._start_received_bytes - self._excluded_bytes - resync_bytes
+        byte_count = self._counters.received_bytes - self._start_received_bytes + self._stale_bytes
+        return byte_count - self._excluded_bytes - resync_bytes
 
     def _count_usual_bytes(self) -> int:
         """Return this window's bytes besides those of the accounts that use spare ones."""

@@ -288,6 +288,7 @@ class Endpoint:
                 self._handshaker.flush_messages(session, address)
         else:
             self._counters["unauthenticated_bytes"] += byte_count
+            self.budget.record_undecryptable(byte_count)
             self._handshaker.send_reset(data, address)
 
     def _receive_lookup_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
