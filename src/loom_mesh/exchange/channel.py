@@ -108,6 +108,7 @@ class Channel:
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
+        self.locked_epoch = 0  # The latest with a lock in view 0.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
         self.deadline_factor = 1.0
@@ -424,12 +425,14 @@ class Channel:
     def _get_priority(self, key: ChunkKey) -> Priority:
         """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch.
 
-        A merge's input with few producers precedes all of them, since no other node can send it for a busy one.
+        Two kinds of inputs precede all of them: partial averages, which are few, and those that few nodes produce.
         """
         route, lead = self._routes.get(key.stream), max(0, key.index - self.local.state.epoch)
-        if route and len(route.tree.producers) < BACKUP_COUNT and self._is_merge_input(key.stream):
-            lead = 0
-        lead -= lead > 1 and key.stream >= self._get_first_merged_stream()
+        is_merged, is_scarce = (
+            key.stream >= self._get_first_merged_stream(),
+            route and len(route.tree.producers) < BACKUP_COUNT,
+        )
+        lead = 0 if (is_merged or is_scarce) and self._is_merge_input(key.stream) else lead - (lead > 1 and is_merged)
         return (
             Priority.CONTROL
             if is_attestation_stream(key.stream)
