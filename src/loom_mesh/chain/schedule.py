@@ -8,7 +8,8 @@ without a parent requests the chunk instead, which both ends reserve first.
 import functools
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,8 +31,19 @@ COLLECTOR_COUNT = 8
 MIN_USUAL_COLLECTOR_COUNT = 4
 ROTATION_EPOCHS = 16  # Of a role's collectors, so that two hostile ones cannot hide false results for an era.
 INPUT_RELAY_COUNT = 2
+MERGERS_PER_THRESHOLD, MIN_MERGER_COUNT = 1.55, 24  # The other members of a merging group are its reserve.
+FAST_WEIGHT = 1.2  # Such nodes behind NAT relay the certificates, so they have link capacity but few bytes to spare.
+# In the mean of a node's sent and received parts: the budget of each node, and what a fast one keeps free of that.
+BYTE_BUDGET_FACTOR, FAST_RESERVE_FACTOR = 1.1, 0.25
+MIN_DELTA_CHILD_COUNT = 3
 
 _WEIGHTS = np.array(list(map(get_weight, range(256))))  # By link.
+
+
+@functools.cache
+def _is_fast_link(link: int) -> bool:
+    reachability = get_reachability(link)
+    return get_weight(link) >= FAST_WEIGHT and can_connect(reachability, reachability) and not is_public(reachability)
 
 
 class NodeTraffic(NamedTuple):
@@ -52,6 +64,7 @@ class TrafficSchedule:
         self._nodes = shuffle_nodes(list(self._links), "schedule", era.seed)
         self._output_trees: dict[int, Tree] = {}
         self._attestation_trees: dict[int, Tree] = {}
+        self._merger_orders: dict[int, list[int]] = {}  # By group.
         self._relayed_outputs: dict[int, list[int]] = {}  # By node.
         # The delta's trees take most of the time, and depend only on the mergers of the last round.
         first_count = max(0, len(mergers) - self._topology.slice_count)
@@ -64,8 +77,29 @@ class TrafficSchedule:
     def list_roles(self, group: int | None) -> list[int]:
         return [role for role, other in enumerate(self._role_groups) if other == group]
 
-    def is_merger(self, node_id: int) -> bool:
-        return len(self._list_own_roles(node_id)) > 1
+    def list_fellow_mergers(self, node_id: int) -> list[int]:
+        """Return the usual mergers of the node's group in ascending order, if it is one of them."""
+        nodes = self.list_usual_mergers(self._group_indices[node_id]) if self._list_own_roles(node_id)[1:] else ()
+        return sorted(nodes) if node_id in nodes else []
+
+    def list_usual_mergers(self, group: int) -> Sequence[int]:
+        """Return the members that receive the inputs of the group's merges while none is absent."""
+        return self._order_mergers(group)[: self._count_mergers(group)]
+
+    def is_reserve(self, node_id: int, is_absent: Callable[[int], bool]) -> bool:
+        """Return whether the merges of the node's group have enough members that are earlier and not absent."""
+        group = self._group_indices[node_id]
+        earlier_nodes = itertools.takewhile(node_id.__ne__, self._order_mergers(group))
+        return sum(not is_absent(node) for node in earlier_nodes) >= self._count_mergers(group)
+
+    def count_upload_budget(self, node_id: int) -> float:
+        """Return the bytes per epoch that the node's downloads and its likely role leave for parts."""
+        plan = self._plan
+        if node_id not in self._links or not self._has_byte_budgets:
+            return math.inf
+        share = BYTE_BUDGET_FACTOR - FAST_RESERVE_FACTOR * self._is_fast(node_id)
+        input_bytes = plan.delta_inbound_bytes + self._input_bytes.get(node_id, 0)
+        return 2 * share * plan.mean_transfer_bytes + plan.spare_bytes / 2 - input_bytes
 
     def list_collectors(self, role: int) -> list[int]:
         """Return the nodes that aggregate the votes of `role`. They are drawn without weights."""
@@ -100,9 +134,8 @@ class TrafficSchedule:
         """Return the parents and the children of `node_id`."""
         trees = list(map(self.get_output_tree, self._list_own_outputs(node_id)))
         trees += [self.get_attestation_tree(role) for role in self._list_own_roles(node_id)[:1]]
-        parents = [tree.parents[node_id] for tree in trees if node_id in tree.parents]
-        branches = (tree for tree in trees if tree.child_counts[node_id])
-        return parents + [child for tree in branches for child, parent in tree.parents.items() if parent == node_id]
+        parents = [tree.parents[node_id] for tree in trees if node_id in tree.parents and node_id not in tree.reserves]
+        return parents + [child for tree in trees for child in tree.list_usual_children(node_id)]
 
     def get_attestation_tree(self, group: int) -> Tree:
         if group not in self._attestation_trees:
@@ -125,14 +158,16 @@ class TrafficSchedule:
                 others = self._order_receivers(self._nodes)
                 receivers = [share + others for share in shares]
             else:
-                receivers = [self._order_receivers(self._list_members(topology.get_consumer(item))) for item in outputs]
+                receivers = [self._order_mergers(self.get_group(topology.get_consumer(item))) for item in outputs]
             stage = topology.get_stage(role)
             max_counts = self._map_max_children(stage, self._nodes if is_delta else set(itertools.chain(*sources)))
             durations = self._delta_durations if is_delta and stage else self._durations
             trees = build_trees(sources, receivers, self._links, durations, max_counts, is_delta)
             for item, tree in zip(outputs, trees, strict=True):
-                self._output_trees[item], tree.producers = tree, self._list_members(topology.get_role(item))
-            for item in () if is_delta else outputs:
+                self._output_trees[item], tree.producers = tree, self._list_producers(topology.get_role(item))
+            for item, nodes in () if is_delta else zip(outputs, receivers, strict=True):
+                tree, count = self._output_trees[item], self._count_mergers(self.get_group(topology.get_consumer(item)))
+                tree.receivers, tree.reserves = sorted(nodes[:count]), frozenset(nodes[count:])
                 self._add_input_relays(self._output_trees[item], self._list_input_relays(item))
         return self._output_trees[output]
 
@@ -152,8 +187,8 @@ class TrafficSchedule:
         outbound_bytes = inbound_bytes = 0
         for output in self._list_own_outputs(node_id):
             tree, part_bytes = self.get_output_tree(output), self.get_part_bytes(output)
-            outbound_bytes += part_bytes * tree.child_counts[node_id]
-            inbound_bytes += part_bytes * (node_id in tree.parents)
+            outbound_bytes += part_bytes * len(tree.list_usual_children(node_id))
+            inbound_bytes += part_bytes * (node_id in tree.parents and node_id not in tree.reserves)
         return NodeTraffic(outbound_bytes, inbound_bytes)
 
     def get_part_bytes(self, output: int) -> int:
@@ -188,23 +223,71 @@ class TrafficSchedule:
         mask = 0 if is_scarce else decode_mask(self._era.slow_members)
         return {node for index, node in enumerate(self._links) if mask >> index & 1}
 
+    @property
+    def _has_byte_budgets(self) -> bool:
+        """A direct exchange loads all nodes alike, and scarce public nodes have no substitute."""
+        return self._topology.round_count > 0 and self._plan.relay_factor == 1
+
+    @functools.cached_property
+    def _input_bytes(self) -> Counter[int]:
+        """By node, the inputs of its merges in one epoch. A merge that moves changes no tree of the delta."""
+        topology, byte_counts = self._topology, Counter[int]()
+        for role, group in enumerate(topology.list_initial_mergers(), topology.group_count):
+            byte_count = sum(map(self.get_part_bytes, topology.list_inputs(role)))
+            byte_counts.update(dict.fromkeys(self.list_usual_mergers(group), byte_count))
+        return byte_counts
+
+    def _count_mergers(self, group: int) -> int:
+        size = len(self._era.groups[group])
+        count = max(MIN_MERGER_COUNT, math.ceil(MERGERS_PER_THRESHOLD * self._era.threshold))
+        return min(count, size) if self._has_byte_budgets else size
+
+    def _order_mergers(self, group: int) -> list[int]:
+        """Return the members in the order in which they receive inputs. Fast ones are the first choice as reserves."""
+        if group not in self._merger_orders:
+            attesters, members, count = (
+                self._era.get_attesters(group),
+                self._era.groups[group],
+                self._count_mergers(group),
+            )
+            nodes = [*sorted(attesters, key=self._is_fast), *members[len(attesters) :]]
+            usual_nodes = set(nodes[:count])
+            order = self._order_receivers([node for node in members if node in usual_nodes])
+            self._merger_orders[group] = order + nodes[count:]
+        return self._merger_orders[group]
+
+    def _list_producers(self, role: int) -> Sequence[int]:
+        is_merge = self._topology.get_stage(role) > 0
+        return sorted(self.list_usual_mergers(self.get_group(role))) if is_merge else self._list_members(role)
+
     def _list_sources(self, role: int) -> Sequence[int]:
         """The members that get a merge's inputs last would delay their subtrees."""
         members = self._list_members(role)
         if not self._topology.get_stage(role):
             return [node for node in members if node not in self._slow_nodes]
         count = count_pacing_members(self._era.threshold, len(members))
-        return members if self._plan.relay_factor > 1 else self._order_receivers(members)[:count]
+        return members if self._plan.relay_factor > 1 else self.list_usual_mergers(self.get_group(role))[:count]
 
     def _map_max_children(self, stage: int, nodes: Iterable[int]) -> dict[int, int]:
-        """The limit is computed once for all nodes of a group that have the same class and pace."""
+        """The limit is computed once for all nodes of a group that have the same class, pace and budget."""
+        links, slow_nodes, input_bytes = self._links, self._slow_nodes, self._input_bytes
+        classes = [(get_reachability(link), _is_fast_link(link)) for link in range(256)]
         kinds = {
-            node: (self._group_indices[node], get_reachability(self._links[node]), node in self._slow_nodes)
+            node: (self._group_indices[node], classes[links[node]], node in slow_nodes, node in input_bytes)
             for node in nodes
         }
         examples = {kind: node for node, kind in kinds.items()}
         counts = {kind: self._count_max_children(stage, node) for kind, node in examples.items()}
+        if stage == self._topology.round_count and self._has_byte_budgets:
+            counts = {kind: min(counts[kind], self._count_budgeted_children(node)) for kind, node in examples.items()}
         return {node: counts[kind] for node, kind in kinds.items()}
+
+    def _count_budgeted_children(self, node_id: int) -> int:
+        """Return the parts of the delta that the node's budget leaves beside its share of the group's sketch."""
+        plan, group = self._plan, self._group_indices[node_id]
+        copy_count = 0 if node_id in self._slow_nodes else self._source_factors[group] * self._topology.slice_count
+        byte_count = self.count_upload_budget(node_id) - copy_count * plan.part_bytes[0]
+        return max(MIN_DELTA_CHILD_COUNT, int(byte_count / plan.part_bytes[-1]))
 
     def _count_max_children(self, stage: int, node_id: int) -> int:
         """Return the limit for the outputs of `stage`. Sketches and delta together stay within the planned uploads."""
@@ -242,6 +325,9 @@ class TrafficSchedule:
 
     def _is_public(self, node_id: int) -> bool:
         return is_public(get_reachability(self._links[node_id]))
+
+    def _is_fast(self, node_id: int) -> bool:
+        return _is_fast_link(self._links[node_id])
 
     def _can_relay(self, node_id: int) -> bool:
         reachability = get_reachability(self._links[node_id])

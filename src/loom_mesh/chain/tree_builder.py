@@ -27,6 +27,11 @@ class Tree:
     producers: Sequence[int] = ()  # All nodes that compute the chunk, including those that are too slow to be sources.
     parents: dict[int, int] = field(default_factory=dict)
     child_counts: Counter[int] = field(default_factory=Counter)
+    reserves: frozenset[int] = frozenset()  # They have parents, but usually no lease, and are no `receivers`.
+
+    def list_usual_children(self, node_id: int) -> list[int]:
+        edges = self.parents.items() if self.child_counts[node_id] else ()
+        return [child for child, parent in edges if parent == node_id and child not in self.reserves]
 
     @functools.cached_property
     def end_time(self) -> float:

@@ -13,11 +13,12 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.planner import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
-from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT
-from loom_mesh.chain.state import Era
+from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, TrafficSchedule
+from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.tree_builder import Tree
 from loom_mesh.chain.vote_tree import VoteTree, create_vote_tree
 from loom_mesh.network.budget import TrafficAccount
@@ -39,6 +40,7 @@ MIN_WAIT_TASKS = 1.5  # For a group that still trains.
 PENDING_QUERY_COUNT = 2  # A holder keeps a query until it has the chunk.
 OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long ones.
 EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
+SUBSTITUTE_LOAD_FACTOR = 1.25
 MAX_SPARED_SHARE = 1 / 12  # Of the registry.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 
@@ -108,6 +110,7 @@ class Channel:
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
+        self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
         self.locked_epoch = 0  # The latest with a lock in view 0.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
@@ -168,11 +171,25 @@ class Channel:
     def is_overdue(self) -> bool:
         return self._transport.budget.is_overdue
 
+    def must_merge(self, assignment: Assignment, schedule: TrafficSchedule) -> bool:
+        """A reserve merges until the era ends, once absent members need it or a block has lacked its group's merge."""
+        state, era = self.local.state, assignment.era
+        merges = (merge for merge, group in enumerate(assignment.mergers) if self.node_id in era.groups[group])
+        has_failed = state.assignments[0].era == era and not state.merger_miss_counts.keys().isdisjoint(merges)
+        if has_failed or not schedule.is_reserve(self.node_id, self._is_absent):
+            self._merging_era_epoch = era.start_epoch
+        return self._merging_era_epoch == era.start_epoch
+
+    def _is_absent(self, node_id: int) -> bool:
+        state = self.local.state
+        return node_id not in state.registry or state.missed_heartbeats.get(node_id, 0) >= SUSPECT_MISS_COUNT
+
     def has_subscribers(self, route: Route) -> bool:
         return bool(self.server.list_subscribers(route.key.stream, route.key.index))
 
     def start_window(self, max_upload_bytes: int) -> None:
-        self._window_start_bytes, self._max_upload_bytes = self.server.sent_data_bytes, max_upload_bytes
+        self._window_start_bytes = self.server.sent_data_bytes
+        self._max_upload_bytes = max(max_upload_bytes, self.count_leased_bytes(self.local.state.epoch + 1))
         self.server.start_window()
 
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
@@ -215,13 +232,16 @@ class Channel:
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
-        spared_nodes = self._spared_nodes if is_output_stream(route.key.stream) else frozenset()
-        if parent is not None and (parent in spared_nodes or parent not in self.local.state.registry):
+        if parent is not None and self._needs_substitute(route, parent):
             parent = self._select_substitute(tree, parent)
         if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
             backups = self._list_backups(route)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
         self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
+
+    def _needs_substitute(self, route: Route, parent: int) -> bool:
+        is_spared = is_output_stream(route.key.stream) and parent in self._spared_nodes
+        return is_spared or parent not in self.local.state.registry
 
     def _select_substitute(self, tree: Tree, parent: int) -> int:
         """Return a node that is scheduled no later than `parent`, so that substitutes form no cycle."""
@@ -270,17 +290,29 @@ class Channel:
         )
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
-        """Accept a scheduled child, or any other node while all leases stay below `max_upload_bytes`."""
+        """Accept a scheduled child, or any other node while all leases stay below `max_upload_bytes`.
+
+        A child that needs a substitute has no other parent to return to, so it needs no spare bytes.
+        """
         stream, state = lease.key.stream, self.local.state
         if (route := self._routes.get(stream)) is None:
             return
         subscribers = self.server.list_subscribers(stream, state.epoch + 1)
         relay_factor = state.assignments[-1].era.exchange.relay_factor
+        parent, leased_bytes = (
+            route.tree.parents.get(sender),
+            self.count_leased_bytes(state.assignments[-1].epoch) + route.max_bytes,
+        )
         if (
-            route.tree.parents.get(sender) == self.node_id
+            parent == self.node_id
             or sender in subscribers
             or (
-                self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
+                parent is not None
+                and leased_bytes <= SUBSTITUTE_LOAD_FACTOR * max_upload_bytes
+                and self._needs_substitute(route, parent)
+            )
+            or (
+                leased_bytes <= max_upload_bytes
                 and (is_attestation_stream(stream) or self._has_spare_bytes(route.max_bytes))
                 and len(subscribers) < MAX_SUBSCRIBER_COUNT * relay_factor
             )
@@ -296,9 +328,8 @@ class Channel:
         is_scarce = is_public(self.local.state.accounts[self.node_id].profile.reachability)
         return is_scarce or byte_count + self.repair_bytes <= self._transport.budget.count_spare_bytes()
 
-    def count_leased_bytes(self) -> int:
-        """Return the bytes that this node pushes per epoch."""
-        epoch = self.local.state.assignments[-1].epoch
+    def count_leased_bytes(self, epoch: int) -> int:
+        """Return the bytes that this node pushes per epoch, from `epoch` on."""
         routes = self._routes.items()
         return sum(route.max_bytes * len(self.server.list_subscribers(stream, epoch)) for stream, route in routes)
 
@@ -327,10 +358,9 @@ class Channel:
             best_count += not any(ranks[node])
         return sorted(ranks, key=ranks.__getitem__)[:count]
 
-    def list_group_backups(self, era: Era) -> list[int]:
+    def list_group_backups(self, schedule: TrafficSchedule) -> list[int]:
         """Return the members of this node's group that repair the inputs of its merges."""
-        members = next((group for group in era.groups if self.node_id in group), ())
-        return self.select_peers(sorted(members), BACKUP_COUNT)
+        return self.select_peers(schedule.list_fellow_mergers(self.node_id), BACKUP_COUNT)
 
     def _is_slow(self, node_id: int) -> bool:
         rate = self.local.state.accounts[node_id].profile.uplink_bytes_per_second
