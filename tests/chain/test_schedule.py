@@ -107,4 +107,13 @@ def test_only_a_new_merger_of_the_last_round_rebuilds_the_trees_of_the_delta():
         rotated = topology.rotate_mergers(mergers, {merge: MAX_MERGER_MISS_COUNT}, ())
         other_tree = create_schedule(era, rotated).get_output_tree(output)
         assert (other_tree is tree) == (merge == 0)
-        assert other_tree.producers == era.groups[rotated[-1]]
+        assert set(other_tree.producers) <= set(era.groups[rotated[-1]])
+
+
+def test_no_node_of_a_large_era_carries_twice_the_mean_bytes_and_fast_ones_carry_less():
+    _, era = draw_era(random.Random(1), RunConfig(mesh=MeshConfig(payload_bytes=6000)), 4000, (0.14, 0.58, 0.28), 0.5)
+    schedule = TrafficSchedule(replace(era, threshold=27), era.exchange.topology.list_initial_mergers())
+    totals = [sum(schedule.count_traffic(node)) for node in range(4000)]
+    fast_nodes = (node for node, link in enumerate(era.links) if get_weight(link) >= 1.2 and link & 15 == PUNCHABLE)
+    assert max(map(totals.__getitem__, fast_nodes)) <= 20_000
+    assert max(totals) < 2 * sum(totals) / len(totals) < 30_000

@@ -34,7 +34,7 @@ INPUT_RELAY_COUNT = 2
 MERGERS_PER_THRESHOLD, MIN_MERGER_COUNT = 1.55, 24  # The other members of a merging group are its reserve.
 FAST_WEIGHT = 1.2  # Such nodes behind NAT relay the certificates, so they have link capacity but few bytes to spare.
 # In the mean of a node's sent and received parts: the budget of each node, and what a fast one keeps free of that.
-BYTE_BUDGET_FACTOR, FAST_RESERVE_FACTOR = 1.1, 0.25
+BYTE_BUDGET_FACTOR, FAST_RESERVE_FACTOR = 1.05, 0.25
 MIN_DELTA_CHILD_COUNT = 3
 
 _WEIGHTS = np.array(list(map(get_weight, range(256))))  # By link.

@@ -188,8 +188,7 @@ class Channel:
         return bool(self.server.list_subscribers(route.key.stream, route.key.index))
 
     def start_window(self, max_upload_bytes: int) -> None:
-        self._window_start_bytes = self.server.sent_data_bytes
-        self._max_upload_bytes = max(max_upload_bytes, self.count_leased_bytes(self.local.state.epoch + 1))
+        self._window_start_bytes, self._max_upload_bytes = self.server.sent_data_bytes, max_upload_bytes
         self.server.start_window()
 
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
@@ -301,7 +300,7 @@ class Channel:
         relay_factor = state.assignments[-1].era.exchange.relay_factor
         parent, leased_bytes = (
             route.tree.parents.get(sender),
-            self.count_leased_bytes(state.assignments[-1].epoch) + route.max_bytes,
+            self.count_leased_bytes() + route.max_bytes,
         )
         if (
             parent == self.node_id
@@ -328,8 +327,9 @@ class Channel:
         is_scarce = is_public(self.local.state.accounts[self.node_id].profile.reachability)
         return is_scarce or byte_count + self.repair_bytes <= self._transport.budget.count_spare_bytes()
 
-    def count_leased_bytes(self, epoch: int) -> int:
-        """Return the bytes that this node pushes per epoch, from `epoch` on."""
+    def count_leased_bytes(self) -> int:
+        """Return the bytes that this node pushes per epoch."""
+        epoch = self.local.state.assignments[-1].epoch
         routes = self._routes.items()
         return sum(route.max_bytes * len(self.server.list_subscribers(stream, epoch)) for stream, route in routes)
 

@@ -8,6 +8,7 @@ beyond what the vote phases and the transfers explain, which shortens the tasks 
 import math
 import statistics
 from collections import deque
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -18,10 +19,11 @@ from loom_mesh.overlay.local_state import LocalState
 
 SAMPLE_COUNT = 6
 MIN_SAMPLE_COUNT = 3
-# The more groups there are, the less a longer task gains. So these two fall with each doubling beyond the first count.
+# The more groups there are, the less a longer task gains. So these fall with each doubling beyond the first count.
 FEW_GROUP_COUNT, MANY_GROUP_COUNT = 8, 64
 NEEDED_TIME_MARGINS = 1.15, 0.85
 MEASURED_SHARES = 0.97, 0.91
+SAMPLE_QUANTILES = 0.8, 0.5
 # Beyond this multiple of the needed time, a late group is the likelier cause, and only the second share applies.
 MAX_NEEDED_TIME_FACTOR, MIN_MEASURED_SHARE = 1.5, 0.8
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
@@ -37,16 +39,17 @@ def _estimate_needed_seconds(local: LocalState) -> float:
     return max(seconds, local.plan.min_epoch_seconds)
 
 
-def _limit_duration(local: LocalState, measured_seconds: float) -> float:
-    needed_seconds, group_count = _estimate_needed_seconds(local), local.state.assignments[-1].era.group_count
-    doublings = math.log2(FEW_GROUP_COUNT), math.log2(MANY_GROUP_COUNT)
-    margin, share = (
-        np.interp(math.log2(group_count), doublings, pair) for pair in (NEEDED_TIME_MARGINS, MEASURED_SHARES)
+def _select_duration(local: LocalState, samples: Sequence[float]) -> float:
+    doublings = math.log2(local.state.assignments[-1].era.group_count)
+    margin, share, quantile = (
+        float(np.interp(doublings, np.log2([FEW_GROUP_COUNT, MANY_GROUP_COUNT]), pair))
+        for pair in (NEEDED_TIME_MARGINS, MEASURED_SHARES, SAMPLE_QUANTILES)
     )
+    measured_seconds, needed_seconds = float(np.quantile(samples, quantile)), _estimate_needed_seconds(local)
     return min(
         measured_seconds,
-        max(float(margin) * needed_seconds, float(share) * measured_seconds),
-        max(MAX_NEEDED_TIME_FACTOR * needed_seconds, MIN_MEASURED_SHARE * measured_seconds),
+        max(margin * needed_seconds, share * min(measured_seconds, statistics.fmean(samples))),
+        max(MAX_NEEDED_TIME_FACTOR * needed_seconds, MIN_MEASURED_SHARE * statistics.median(samples)),
     )
 
 
@@ -94,6 +97,6 @@ class TaskMeter:
     def create_declarations(self, local: LocalState) -> tuple[TaskDeclaration, ...]:
         if len(self._network_seconds) < MIN_SAMPLE_COUNT or not local.state.controls.max_task_seconds:
             return ()
-        seconds = _limit_duration(local, statistics.median(self._network_seconds))
+        seconds = _select_duration(local, self._network_seconds)
         seconds = max(seconds, MIN_TASK_APPLY_RATIO * local.timing.apply_seconds, local.config.min_task_seconds or 0)
         return (TaskDeclaration(min(math.ceil(1000 * seconds), MAX_PACE_MILLISECONDS)),)

@@ -1,0 +1,60 @@
+"""Large groups merge with some of their members. The tests lower the size from which that applies."""
+
+import pytest
+
+from loom_mesh.chain import schedule
+from loom_mesh.exchange.service import Exchange
+from loom_mesh.network.messages import ResultVote
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+MESH = {"group_count": 2, "max_direct_group_count": 0, "max_hostile_fraction": 0.1, "era_epochs": 64}
+
+
+@pytest.fixture
+def simulation(monkeypatch):
+    monkeypatch.setattr(schedule, "MIN_MERGER_COUNT", 0)
+    schedule.create_schedule.cache_clear()
+    yield Simulation(create_small_config(MESH, node_count=20))
+    schedule.create_schedule.cache_clear()
+
+
+def split_members(simulation):
+    """Return the usual mergers and the reserves of group 0."""
+    assignment = simulation.monitor.latest_state.assignments[0]
+    usual = schedule.create_schedule(assignment.era, assignment.mergers).list_usual_mergers(0)
+    return list(usual), sorted(set(assignment.era.groups[0]).difference(usual))
+
+
+def list_mergers(simulation, epoch):
+    events = simulation.monitor.records.events
+    return {host for _, host, name, fields in events if name == "merged" and fields["epoch"] == epoch}
+
+
+def count_slices(simulation, epoch):
+    assert simulation.run_to_epoch(epoch)
+    return len(simulation.monitor.chain[epoch].entry.manifest)
+
+
+def test_reserve_merges_only_in_place_of_a_departed_member(simulation):
+    usual, reserves = split_members(simulation)
+    assert len(reserves) >= 2 and count_slices(simulation, 5) == 2
+    assert list_mergers(simulation, 5).isdisjoint(reserves)
+    simulation.request_leave(simulation.hosts[usual[0]])
+    assert simulation.run_until(lambda: usual[0] not in simulation.monitor.latest_state.registry)
+    epoch = simulation.monitor.latest_state.epoch + 4
+    assert count_slices(simulation, epoch) == 2
+    assert len(list_mergers(simulation, epoch).intersection(reserves)) == 1
+
+
+def test_reserves_take_over_from_members_that_sign_no_merge(simulation, monkeypatch):
+    usual, _ = split_members(simulation)
+    handle_message = Exchange.handle_message
+
+    def drop_merge_votes(exchange, sender, message):
+        if not (isinstance(message, ResultVote) and message.role >= 2 and sender in usual):
+            handle_message(exchange, sender, message)
+
+    monkeypatch.setattr(Exchange, "handle_message", drop_merge_votes)
+    assert [count_slices(simulation, epoch) for epoch in (1, 4, 5, 6)] == [1, 2, 2, 2]
+    assert simulation.monitor.chain[4].state.recent[-1].assignment.mergers == (0, 1)
