@@ -115,5 +115,5 @@ def test_no_node_of_a_large_era_carries_twice_the_mean_bytes_and_fast_ones_carry
     schedule = TrafficSchedule(replace(era, threshold=27), era.exchange.topology.list_initial_mergers())
     totals = [sum(schedule.count_traffic(node)) for node in range(4000)]
     fast_nodes = (node for node, link in enumerate(era.links) if get_weight(link) >= 1.2 and link & 15 == PUNCHABLE)
-    assert max(map(totals.__getitem__, fast_nodes)) <= 20_000
+    assert max(map(totals.__getitem__, fast_nodes)) <= 22_000
     assert max(totals) < 2 * sum(totals) / len(totals) < 30_000

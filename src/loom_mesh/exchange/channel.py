@@ -289,43 +289,28 @@ class Channel:
         )
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
-        """Accept a scheduled child, or any other node while all leases stay below `max_upload_bytes`.
-
-        A child that needs a substitute has no other parent to return to, so it needs no spare bytes.
-        """
+        """Accept a scheduled child, or any other node while all leases stay below `max_upload_bytes`."""
         stream, state = lease.key.stream, self.local.state
         if (route := self._routes.get(stream)) is None:
             return
         subscribers = self.server.list_subscribers(stream, state.epoch + 1)
-        relay_factor = state.assignments[-1].era.exchange.relay_factor
-        parent, leased_bytes = (
-            route.tree.parents.get(sender),
-            self.count_leased_bytes() + route.max_bytes,
-        )
-        if (
-            parent == self.node_id
-            or sender in subscribers
-            or (
-                parent is not None
-                and leased_bytes <= SUBSTITUTE_LOAD_FACTOR * max_upload_bytes
-                and self._needs_substitute(route, parent)
-            )
-            or (
-                leased_bytes <= max_upload_bytes
-                and (is_attestation_stream(stream) or self._has_spare_bytes(route.max_bytes))
-                and len(subscribers) < MAX_SUBSCRIBER_COUNT * relay_factor
-            )
-        ):
+        has_slot = len(subscribers) < MAX_SUBSCRIBER_COUNT * state.assignments[-1].era.exchange.relay_factor
+        is_known = route.tree.parents.get(sender) == self.node_id or sender in subscribers
+        if is_known or (has_slot and self._can_afford_child(sender, route, max_upload_bytes)):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
         elif lease.length:
             self.server.refuse_lease(sender, lease)
 
-    def _has_spare_bytes(self, byte_count: int) -> bool:
+    def _can_afford_child(self, node_id: int, route: Route, max_upload_bytes: float) -> bool:
         """A node whose other roles fill its windows would defer the pushes. Few public nodes have no substitute."""
-        if self.node_id in self._spared_nodes:
-            return False
-        is_scarce = is_public(self.local.state.accounts[self.node_id].profile.reachability)
-        return is_scarce or byte_count + self.repair_bytes <= self._transport.budget.count_spare_bytes()
+        if is_output_stream(route.key.stream):
+            if self.node_id in self._spared_nodes:
+                return False
+            if not is_public(self.local.state.accounts[self.node_id].profile.reachability):
+                max_upload_bytes = min(max_upload_bytes, self._transport.budget.count_upload_room())
+        if (parent := route.tree.parents.get(node_id)) is not None and self._needs_substitute(route, parent):
+            max_upload_bytes *= SUBSTITUTE_LOAD_FACTOR  # That child has no scheduled parent to return to.
+        return self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
 
     def count_leased_bytes(self) -> int:
         """Return the bytes that this node pushes per epoch."""
