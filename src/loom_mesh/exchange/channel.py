@@ -19,7 +19,7 @@ from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, TrafficSchedule
 from loom_mesh.chain.state import Assignment
-from loom_mesh.chain.tree_builder import Tree
+from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree
 from loom_mesh.chain.vote_tree import VoteTree, create_vote_tree
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
@@ -232,7 +232,7 @@ class Channel:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
         if parent is not None and self._needs_substitute(route, parent):
-            parent = self._select_substitute(tree, parent)
+            parent = self._select_substitute(route, parent)
         if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
             backups = self._list_backups(route)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
@@ -242,9 +242,15 @@ class Channel:
         is_spared = is_output_stream(route.key.stream) and parent in self._spared_nodes
         return is_spared or parent not in self.local.state.registry
 
-    def _select_substitute(self, tree: Tree, parent: int) -> int:
-        """Return a node that is scheduled no later than `parent`, so that substitutes form no cycle."""
+    def _select_substitute(self, route: Route, parent: int) -> int:
+        """Return a node that is scheduled before this one, so that substitutes form no cycle.
+
+        A relay's is as early as `parent`. A leaf also takes later ones, which have more bytes to spare.
+        """
+        tree = route.tree
         max_time = tree.arrival_times[parent]
+        if not (tree.child_counts[self.node_id] or self._is_merge_input(route.key.stream)):
+            max_time = max(max_time, tree.arrival_times[self.node_id] - FORWARDING_DELAY)
         nodes = [node for node, time in tree.arrival_times.items() if time <= max_time]
         sample = filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes))))
         registry, spared_nodes = self.local.state.registry, self._spared_nodes
