@@ -96,6 +96,9 @@ class StateEditor:
         self._operation_counts[kind] += is_applied
         return is_applied
 
+    def list_nodes_with_misses(self, min_count: int) -> list[int]:
+        return self._registry.absences.list_nodes_with_misses(min_count)
+
     def build_state(self, leader: int) -> ChainState:
         """Activate the changes that are due, and return the edited state."""
         pending, authority = [], self._state.authority

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from loom_mesh.chain.absence import find_cancelled_misses
+from loom_mesh.chain.absence import can_count_misses, find_cancelled_misses
 from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
@@ -36,10 +36,12 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
     RETAINED_EPOCH_COUNT,
+    SHORT_OPERATION_BYTES,
     OperationPool,
     get_subject,
     is_expiring,
     is_redundant_presence,
+    is_worth_clearing,
     measure_coverage,
     needs_prompt_credit,
     sort_by_priority,
@@ -62,7 +64,7 @@ TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.0, 1.0, 1 / 6
 HONEST_ROOT_COUNT = 2
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
-UPLOAD_FACTOR = 1.5  # Pushes and replies end at this multiple of one body for each planned child.
+UPLOAD_FACTOR = 1.35  # Pushes and replies end at this multiple of one body for each planned child.
 REQUEST_TIMEOUT_HOPS = 4
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
 MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
@@ -70,6 +72,7 @@ ANNOUNCEMENT_DELAY_EPOCHS = 0.5  # To the subscribers, so that they get few anno
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 # They bound the time for which a leader holds an operation before it names it.
 MAX_SPREAD_EPOCHS, PROMPT_SPREAD_EPOCHS = 0.75, 0.5
+MAX_INLINE_HOPS = 0.5  # The upload time that the operations in an outline may add to each of its copies.
 SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
 
 RemovalOperation = Attendance | Absence | Departure  # They lower the quorum, so they have quotas of their own.
@@ -116,7 +119,6 @@ def _classify_operation(state: ChainState, operation: Operation) -> Hashable:
 
 
 def _is_urgent(state: ChainState, operation: Operation) -> bool:
-    """The operations that keep a quorum must also pass an uplink that consensus fills."""
     return isinstance(operation, QuorumOperation) and not is_routine(state, operation)
 
 
@@ -192,17 +194,31 @@ class OperationGossip:
         return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]
 
     def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
-        """An operation that has not spread yet lengthens the outline, which only the quorum's are worth."""
-        pool, spread = OperationPool(), self.list_spread_operations()
+        """An operation that has not spread yet lengthens the outline, which only a few of the quorum's are worth."""
+        pool, spread, timing = self._collect_waiting(state), self.list_spread_operations(), self._local.timing
+        for operation_id, item in self._forwarded.items():
+            if item.is_urgent and _classify_operation(state, item.operation) == SUSPECT_CLASS:
+                pool.add_operation(operation_id, item.operation)  # It is verified, so no sender answers for it.
+        pool.shuffle_senders(self._random)
+        self._random.shuffle(spread)
+        spread += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
+        inline_bytes = MAX_INLINE_HOPS * timing.hop_seconds * timing.uplink_bytes_per_second
+        return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
+
+    def select_held_operations(self, state: ChainState) -> Body:
+        """Return the body of the quorum's operations that this node would select once they had all spread."""
+        operations = [
+            item.operation for item in self._forwarded.values() if isinstance(item.operation, QuorumOperation)
+        ]
+        named = self._broadcast.bodies.list_named_operations()
+        return self._collect_waiting(state).select_body(self._local.rules, state, (), [*operations, *named])
+
+    def _collect_waiting(self, state: ChainState) -> OperationPool:
+        pool = OperationPool()
         for sender_key, operation in self._waiting.iterate_operations():
             if _is_urgent(state, operation):
                 pool.add_operation(sender_key, operation)
-        pool.shuffle_senders(self._random)
-        operations = (item.operation for item in self._forwarded.values())
-        spread += (item for item in operations if _classify_operation(state, item) == SUSPECT_CLASS)
-        self._random.shuffle(spread)
-        spread += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
-        return pool.select_body(self._local.rules, state, declarations, spread)
+        return pool
 
     def submit_operation(self, operation: Operation, delay_seconds: float = 0) -> None:
         """Spread an operation of this node, unless another node's version arrives within `delay_seconds`."""
@@ -345,10 +361,15 @@ class OperationGossip:
 
     def _has_recent_version(self, operation: Operation) -> bool:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
-        if not isinstance(operation, Presence | Receipt):
+        if not isinstance(operation, Presence | Receipt | Attendance):
             return False
         epoch, subject = self._local.state.epoch, get_subject(operation)
         recent = [item.operation for item in self._list_pending_items() if epoch < item.epoch + DUPLICATE_EPOCHS]
+        if isinstance(operation, Attendance):
+            state, coverage = self._get_pending_state(), measure_coverage(operation)
+            rivals = (item for item in recent if isinstance(item, Attendance) and item.epoch == operation.epoch)
+            is_best = can_count_misses(state, operation) and all(measure_coverage(item) <= coverage for item in rivals)
+            return not (is_best or is_worth_clearing(state, self._get_pending().editor, operation))
         if isinstance(operation, Presence):
             return any(isinstance(item, Presence) and item.node_id == operation.node_id for item in recent)
         return not needs_prompt_credit(self._local.state) and any(
@@ -358,12 +379,15 @@ class OperationGossip:
         )
 
     def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], is_suspect: bool = False) -> None:
-        """`is_suspect`: the operation cancels this node's own misses."""
-        priority = Priority.LIVENESS if is_suspect else Priority.CONTROL if item.is_urgent else Priority.GOSSIP
+        """`is_suspect`: it cancels this node's own misses. A few short urgent ones pass an uplink that votes fill."""
+        is_light = item.byte_count <= SHORT_OPERATION_BYTES and self._uploaded_bytes < self._local.plan.body_bytes
+        priority = Priority.CONTROL if item.is_urgent and is_light else Priority.GOSSIP
         receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
         item.holders.update(receivers)
         self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count)
-        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP, priority)
+        self._outbox.send_message(
+            receivers, message, TrafficAccount.MEMBERSHIP, Priority.LIVENESS if is_suspect else priority
+        )
 
     def _get_phase_seconds(self) -> float:
         """An operation is announced at this age, by which the neighbors usually have it from their parents."""

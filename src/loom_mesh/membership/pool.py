@@ -2,6 +2,7 @@
 
 import functools
 import heapq
+import math
 import random
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -10,7 +11,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.absence import can_count_misses, find_cancelled_misses
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, can_count_misses, find_cancelled_misses
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
 from loom_mesh.chain.credit import count_period_epochs
 from loom_mesh.chain.operations import StateEditor
@@ -40,6 +41,7 @@ RETAINED_EPOCH_COUNT = 2  # An operation is dropped once more blocks have follow
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
 ARRAY_HEADER_BYTES = 5
+SHORT_OPERATION_BYTES = 128
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
 _KIND_RANKS: dict[type, int] = {
     Attendance: 0,
@@ -69,6 +71,17 @@ def is_expiring(state: ChainState, operation: Operation) -> bool:
     if not isinstance(operation, Join | Presence):
         return False
     return operation.epoch + count_valid_epochs(state, operation) < state.epoch + MIN_REMAINING_EPOCHS
+
+
+def is_worth_clearing(state: ChainState, editor: StateEditor, attendance: Attendance) -> bool:
+    """An attendance that counts no misses only cancels some. The next one would too, so a long one needs a suspect."""
+    if len(msgspec.msgpack.encode(attendance)) <= SHORT_OPERATION_BYTES:
+        return True
+    return (
+        not find_cancelled_misses(state, attendance)
+        .keys()
+        .isdisjoint(editor.list_nodes_with_misses(SUSPECT_MISS_COUNT))
+    )
 
 
 def needs_prompt_credit(state: ChainState) -> bool:
@@ -191,9 +204,11 @@ class OperationPool:
         state: ChainState,
         declarations: Sequence[Declaration] = (),
         spread: Iterable[Operation] = (),
+        inline_bytes: float = math.inf,
     ) -> Body:
         """Return the operations that apply to `state`, as far as they fit a body. `spread` ones win ties.
 
+        The others travel in the outline, and take at most `inline_bytes`.
         A sender is ignored after its first invalid signature. A limit on all of them would let hostile nodes empty it.
         """
         senders: dict[Operation, set[bytes]] = {operation: set() for operation in spread}
@@ -204,6 +219,7 @@ class OperationPool:
         editor = StateEditor(rules.genesis, scheme, state)
         body: dict[object, Operation] = {}
         ignored_senders: set[bytes] = set()
+        has_counted_misses = False
 
         def check_operation(operation: Operation, is_valid: Callable[[], bool]) -> bool:
             if senders.get(operation) and senders[operation] <= ignored_senders:
@@ -224,12 +240,20 @@ class OperationPool:
             # Each repetition of a Presence is valid after the previous one.
             key = get_subject(operation) if isinstance(operation, Presence) else operation
             size, apply = len(msgspec.msgpack.encode(operation)), functools.partial(editor.apply_operation, operation)
+            counts_misses = (
+                isinstance(operation, Attendance) and not has_counted_misses and can_count_misses(state, operation)
+            )
+            if isinstance(operation, Attendance) and not (counts_misses or is_worth_clearing(state, editor, operation)):
+                continue
+            inline_size = size * bool(senders.get(operation))
             if (
                 size <= free_bytes
+                and inline_size <= inline_bytes
                 and key not in body
                 and _is_decodable(operation)
                 and check_operation(operation, apply)
             ):
                 body[key] = operation
-                free_bytes -= size
+                free_bytes, inline_bytes = free_bytes - size, inline_bytes - inline_size
+                has_counted_misses |= counts_misses
         return tuple(body.values())

@@ -27,6 +27,7 @@ from loom_mesh.membership.witnesses import expects_reports
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_UNVERIFIED_EPOCHS = 2  # On the claims of peers, a Presence may name an epoch this far beyond the ledger.
+URGENT_MISS_COUNT = 5  # From this many misses on, no Presence waits for a draw.
 DEPARTURE_RANGE_SIZE = 64
 MAX_DEPARTURE_SENDER_COUNT = 16  # A range has a second collector if that leaves no more than this many.
 
@@ -40,6 +41,8 @@ class Applicant(NamedTuple):
 class Registration(NamedTuple):
     operation: Join | Presence
     author_count: float  # Bounds the nodes that have the same cause to send one now.
+    # If its cause is this node's misses: the nodes among which few senders are drawn. The next attendance clears most.
+    suspect_count: int = 0
 
 
 def must_await_history(state: ChainState, node_id: int | None) -> bool:
@@ -89,8 +92,14 @@ def create_registration(
         author_count = len(state.registry)
     else:
         return None
+    suspect_count, miss_count = 0, state.missed_heartbeats.get(node_id, 0)
+    if node_id in state.registry and miss_count + lag_epochs >= miss_limit:
+        can_wait = miss_count + lag_epochs < URGENT_MISS_COUNT and not (nonce or departed or expects_reports(local))
+        suspect_count = 1 + can_wait * sum(count >= miss_count for count in state.missed_heartbeats.values())
     epoch = max(state.epoch, min(local.state.epoch + lag_epochs, state.epoch + MAX_UNVERIFIED_EPOCHS))
-    return Registration(local.sign_operation(Presence(node_id, epoch, b"", profile, nonce)), author_count)
+    return Registration(
+        local.sign_operation(Presence(node_id, epoch, b"", profile, nonce)), author_count, suspect_count
+    )
 
 
 def create_departure(local: LocalState, registry_index: int) -> Departure:

@@ -4,6 +4,7 @@ Every node sees about the same operations, so all authors adapt one probability 
 unfilled, and the nodes hold the same operations as the next leader.
 """
 
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.records import LateProof, Operation, Presence
 from loom_mesh.chain.state import ChainState
 
@@ -15,9 +16,13 @@ MAX_GROWTH, CONGESTION_FACTOR = 1.5, 0.5
 
 
 def is_routine(state: ChainState, operation: Operation) -> bool:
+    """A miss does not exempt a new profile, since one attendance can miss a third of the registry."""
     if not isinstance(operation, Presence):
         return isinstance(operation, LateProof)
-    if operation.node_id not in state.registry or operation.node_id in state.missed_heartbeats:
+    if (
+        operation.node_id not in state.registry
+        or state.missed_heartbeats.get(operation.node_id, 0) >= SUSPECT_MISS_COUNT
+    ):
         return False
     account = state.accounts[operation.node_id]
     is_same_node = (

@@ -11,10 +11,13 @@ from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.overlay.local_state import LocalState
 
 MIN_LONG_EPOCH_SECONDS = 4  # On fast links, the nominal epoch is shorter than a pause of a busy process.
+LARGE_REGISTRY_SIZE, MAX_LONG_EPOCH_FACTOR = 200, 2.5
 
 
 def _get_long_epoch_seconds(local: LocalState) -> float:
-    return max(MIN_LONG_EPOCH_SECONDS, local.plan.nominal_epoch_seconds)
+    """A body holds the presences of few suspects, so a large registry waits until churn endangers its quorum."""
+    factor = min(MAX_LONG_EPOCH_FACTOR, max(1, len(local.state.registry) / LARGE_REGISTRY_SIZE))
+    return factor * max(MIN_LONG_EPOCH_SECONDS, local.plan.nominal_epoch_seconds)
 
 
 def expects_reports(local: LocalState) -> bool:
@@ -37,7 +40,7 @@ def create_absence(local: LocalState, gossip: OperationGossip) -> Absence | None
     assignment = state.recent[-1].assignment
     if node_id not in list_witnesses(assignment):
         return None
-    for operation in gossip.select_body(state):
+    for operation in gossip.select_held_operations(state):
         suspects -= find_cancelled_misses(state, operation).keys()
     mask = build_mask(index for index, node in enumerate(assignment.registry) if node in suspects)
     return local.sign_operation(Absence(node_id, state.epoch, encode_mask(mask), b"")) if mask else None
