@@ -27,7 +27,7 @@ def format_row(report):
         single_node_seconds = compute_single_node_tokens(dataset, loss) / scenario["cpu"]["tokens_per_second"]
         return single_node_seconds / (run_seconds * compression)
 
-    durations = report["epoch_durations_seconds"][: scenario["duration_epochs"]]
+    durations = report["epoch_durations_seconds"][: report["last_merged_epoch"]]
     losses = [loss for loss in report["validation_losses"][: len(durations)] if loss] or [np.inf]
     target_times = [(float(loss), seconds) for loss, seconds in report["time_to_target_seconds"].items() if seconds]
     epoch_seconds = [*np.percentile(durations, (50, 99)), report["roofline_epoch_seconds"]]

@@ -80,6 +80,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         is_stop_requested=stop_request.is_set,
     )
     signal.signal(signal.SIGTERM, lambda *_: stop_request.set())  # `main` restores the previous handler.
+    options.log(f"`kill {os.getpid()}` ends the run early, with a report")
     report = run_machine(scenario, options)
     if len(options.hosts) <= 1:
         return write_report(list(arguments.output_directory.glob("history-0.jsonl*")), arguments.output_directory)

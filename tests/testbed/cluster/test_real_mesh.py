@@ -44,10 +44,12 @@ from loom_mesh.testbed.checker.history import (
 )
 from loom_mesh.testbed.checker.report import build_report, list_failures
 from loom_mesh.testbed.cluster import node_image
+from loom_mesh.testbed.cluster.final_checks import inspection
 from loom_mesh.testbed.cluster.itemizer import REMAINDER_LABEL
 from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
+from loom_mesh.testbed.cluster.sharing.queries import TaskQuery
 from loom_mesh.testbed.emulation.links import EncapsulatingSocket
-from loom_mesh.testbed.scenario import Fault
+from loom_mesh.testbed.scenario import CpuConfig, Fault
 from tests.testbed.cluster.addresses import find_free_addresses
 
 SCENARIO = """
@@ -112,6 +114,7 @@ def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     assert list_failures(report) == []
     assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) > 8
     assert report["validation_losses"][-1] < report["initial_validation_loss"]
+    assert 8 <= report["last_merged_epoch"] < report["finalized_epoch_count"]
     assert report["restart_counts"] == {"intact": 4}
     assert min(resource["median"] for resource in report["resource_samples"]["8"].values()) > 0
     assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
@@ -310,6 +313,24 @@ def test_nodes_that_all_train_on_another_batch_break_p3(scenario_path, tmp_path,
 
     monkeypatch.setattr(node_image, "NodeCore", create_core)
     assert list_broken_promises(record_history(scenario_path, tmp_path, duration_epochs=2, faults=())) == ["P3"]
+
+
+@pytest.mark.slow
+def test_wrong_shared_results_break_p3(scenario_path, tmp_path, monkeypatch):
+    decode_task = TaskQuery.decode_task
+    monkeypatch.setattr(
+        TaskQuery, "decode_task", lambda query: dataclasses.replace(decode_task(query), batch_seed=bytes(32))
+    )
+    history = record_history(scenario_path, tmp_path, duration_epochs=2, faults=(), cpu=CpuConfig(shares_results=True))
+    assert list_broken_promises(history) == ["P3"]
+
+
+@pytest.mark.slow
+def test_update_that_no_machine_replayed_breaks_p3(scenario_path, tmp_path, monkeypatch):
+    replay_groups = inspection.replay_groups
+    monkeypatch.setattr(inspection, "replay_groups", lambda *arguments: replay_groups(*arguments)[1:])
+    violations = build_report(record_history(scenario_path, tmp_path, duration_epochs=2, faults=()))["violations"]
+    assert list(violations) == ["P3"] and "no machine has replayed" in violations["P3"][0]
 
 
 @pytest.mark.slow

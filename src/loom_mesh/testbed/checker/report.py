@@ -135,6 +135,7 @@ def _summarize_learning(history: History, chain: RecordedChain) -> Report:
     token_count, scenario = chain.states[-1].merged_token_count, history.scenario
     speed = (scenario.cpu.tokens_per_second or 0) * scenario.time_compression
     return {
+        "last_merged_epoch": max((entry.block.epoch for entry in chain.entries if entry.manifest), default=0),
         "merged_token_count": token_count,
         "merged_tokens_per_second": _compute_ratio(token_count, max(times.values())),
         "roofline_tokens_per_second": round(

@@ -3,7 +3,6 @@
 import contextlib
 import gc
 import math
-import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -70,7 +69,7 @@ def run_machine(scenario: Scenario, options: LaunchOptions) -> Report | None:
         stack.callback(network.close)
         options.output_directory.mkdir(parents=True, exist_ok=True)
         history = stack.enter_context(contextlib.closing(HistoryFile(options.output_directory, index)))
-        options.log(f"Loading the model and compiling its kernels. `kill {os.getpid()}` ends the run with a report")
+        options.log("Loading the model and compiling its kernels")
         image = stack.enter_context(contextlib.closing(NodeImage(population, network, history)))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(image, node_directory, options.resume)))
         gc.collect()

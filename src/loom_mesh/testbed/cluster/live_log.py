@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import math
 import os
 from collections.abc import Callable
 from multiprocessing.process import BaseProcess
@@ -38,9 +37,11 @@ def _format_classes(byte_counts: dict[str, int]) -> str:
     return f"{sum(byte_counts.values())} ({'; '.join(largest)})"
 
 
-def _read_machine_busy_seconds() -> float:
-    times = psutil.cpu_times()
-    return math.fsum(getattr(times, name, 0.0) for name in ("user", "nice", "system", "irq", "softirq"))
+def _read_machine_usages() -> dict[tuple[str, int | None], CpuUsage]:
+    """A hypervisor steals the time for which it runs other guests on this machine's cores."""
+    times = psutil.cpu_times()._asdict()
+    busy_seconds = sum(times.get(name, 0) for name in ("user", "nice", "system", "irq", "softirq"))
+    return {("machine", None): CpuUsage(busy_seconds), ("stolen", None): CpuUsage(times.get("steal", 0))}
 
 
 class LiveLog:
@@ -89,7 +90,7 @@ class LiveLog:
                 )
             case LossMeasured():
                 self.log_event(f"loss {item.loss:.4f} in block {item.epoch}")
-            case MachineSampled():
+            case MachineSampled() if self._scenario.cpu.shares_results:  # Cores limit such a run.
                 self._log_sample(item)
 
     def take_measurements(self) -> None:
@@ -124,7 +125,7 @@ class LiveLog:
             "launcher": [launcher],
         }
         usages = {(kind, item.pid): read_cpu_usage(item) for kind, items in processes.items() for item in items}
-        return {("machine", None): CpuUsage(_read_machine_busy_seconds()), **usages}
+        return _read_machine_usages() | usages
 
     def _sample_machine(self) -> None:
         now, usages = self._history.get_time(), self._read_usages()

@@ -123,7 +123,8 @@ class Inspection:
         """Also evaluate this machine's part of the share's weights. The node rebuilds all weights in one pass."""
         scenario, position = self._image.population.scenario, share.machines.index(self._index)
         entries = list(map(self._observer.read_entry, range(1, self._progress.local.chain_epoch + 1)))
-        epochs = [epoch for epoch in share.epochs if scenario.is_validated(epoch) or epoch == len(entries)]
+        last_epochs = len(entries), max((entry.block.epoch for entry in entries if entry.manifest), default=0)
+        epochs = [epoch for epoch in share.epochs if scenario.is_validated(epoch) or epoch in last_epochs]
         blocks = [entries[epoch - 1].block for epoch in epochs[position :: len(share.machines)]]
         self._log.log_event(f"downloading the records of epochs {share.epochs[0]} to {share.epochs[-1]}")
         records, includes_genesis = ShareRecords(self._image, entries, share.epochs), 1 in share.epochs and not position
