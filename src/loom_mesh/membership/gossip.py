@@ -35,7 +35,6 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
-    RETAINED_EPOCH_COUNT,
     SHORT_OPERATION_BYTES,
     OperationPool,
     get_subject,
@@ -57,7 +56,6 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
 
-DUPLICATE_EPOCHS = 2  # After this many blocks, a second copy of an operation is a repetition and spreads again.
 GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
 # Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
 TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.0, 1.0, 1 / 6
@@ -118,6 +116,11 @@ def _classify_operation(state: ChainState, operation: Operation) -> Hashable:
     return REDUNDANT_CLASS if is_redundant_presence(state, operation) else type(operation)
 
 
+def count_duplicate_epochs(state: ChainState) -> int:
+    """After this many blocks, a second copy of an operation is a repetition and spreads again."""
+    return 2 if needs_prompt_credit(state) else 3
+
+
 def _is_urgent(state: ChainState, operation: Operation) -> bool:
     return isinstance(operation, QuorumOperation) and not is_routine(state, operation)
 
@@ -161,7 +164,7 @@ class OperationGossip:
                 if not isinstance(item.operation, RemovalOperation):
                     item.epoch += 1
                     self._charge_quotas(item)
-        first_epoch = local.state.epoch - RETAINED_EPOCH_COUNT
+        first_epoch = local.state.epoch - count_duplicate_epochs(local.state)
         self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
         self._waiting.handle_finalization()
         self._pending, self._uploaded_bytes, self._routine_bytes, self._surplus_request_count = None, 0, 0, 0
@@ -306,7 +309,7 @@ class OperationGossip:
             return True
         local, operation_id = self._local, hash_encoded_operation(data := msgspec.msgpack.encode(operation))
         known, sender = self._forwarded.get(operation_id), local.state.find_node_id(sender_key)
-        if known and local.state.epoch < known.epoch + DUPLICATE_EPOCHS:
+        if known and local.state.epoch < known.epoch + count_duplicate_epochs(local.state):
             self._record_duplicate(known, sender)
         elif not self._has_recent_version(operation):
             operation_class = _classify_operation(self._get_pending_state(), operation)
@@ -363,8 +366,8 @@ class OperationGossip:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
         if not isinstance(operation, Presence | Receipt | Attendance):
             return False
-        epoch, subject = self._local.state.epoch, get_subject(operation)
-        recent = [item.operation for item in self._list_pending_items() if epoch < item.epoch + DUPLICATE_EPOCHS]
+        epoch, subject = self._local.state.epoch - count_duplicate_epochs(self._local.state), get_subject(operation)
+        recent = [item.operation for item in self._list_pending_items() if item.epoch > epoch]
         if isinstance(operation, Attendance):
             state, coverage = self._get_pending_state(), measure_coverage(operation)
             rivals = (item for item in recent if isinstance(item, Attendance) and item.epoch == operation.epoch)
