@@ -2,7 +2,7 @@
 
 import dataclasses
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from loom_mesh.audit.summaries import summarize_predecessor
 from loom_mesh.learning.interface import Learner
@@ -18,7 +18,6 @@ from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import RunReader
-from loom_mesh.sync.busy_nodes import find_busy_nodes
 from loom_mesh.sync.catch_up.backpressure import Backpressure
 from loom_mesh.sync.catch_up.ledger import Ledger
 from loom_mesh.sync.catch_up.server import MAX_URGENT_LAG_EPOCHS, MAX_VOTER_LAG_EPOCHS, SyncServer
@@ -37,6 +36,7 @@ from loom_mesh.sync.history.replicas import Holder
 from loom_mesh.sync.history.retired_run import CurrentRun, RetiredEpochs, RetiredRun
 from loom_mesh.sync.history.server import HistoryServer
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.server_roles import count_relayed_operation_bytes, find_busy_nodes, has_many_servers
 from loom_mesh.sync.sources import MAX_APPLICANT_COUNT, SourceSelector
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
 
@@ -154,6 +154,9 @@ class SyncService:
         self._update_budget()
         if local.state.epoch == self.ledger.state.epoch:
             self._handle_tick()
+
+    def set_neighbors(self, neighbors: Sequence[Peer]) -> None:
+        self._sources.neighbors = [peer.transport_key for peer in neighbors]
 
     def record_applicant(self, peer: bytes) -> None:
         """`peer` has proved its admission, and has sent a poll."""
@@ -274,9 +277,9 @@ class SyncService:
         if state.epoch != self._served_epoch or local.progress.is_ledger_overdue():
             self._served_epoch = state.epoch
             is_current = state.epoch == local.state.epoch  # Otherwise this node has no role.
-            self.server.is_busy = is_current and local.node_id in find_busy_nodes(
-                state, local.plan.uplink_bytes_per_second
-            )
+            busy_nodes = find_busy_nodes(state, local.plan.uplink_bytes_per_second) if is_current else ()
+            self.server.is_busy = local.node_id in busy_nodes
+            self.server.unmeasured_bytes = count_relayed_operation_bytes(local) if is_current else 0
             self.server.start_window(state, local.timing.epoch_seconds, self._checkpoint_bytes)
 
     def _continue_history(self) -> None:
@@ -286,6 +289,8 @@ class SyncService:
             return
         self._history_epoch = state.epoch
         is_handover = self._handover.is_started or self.history.has_leavers()
+        is_awaited = is_handover or self.history.has_requests() or self._is_registry_frozen()
+        self._history_server.uses_only_spare_bytes = has_many_servers(state) and not is_awaited
         self._history_server.start_window(self._local.timing.epoch_seconds, is_handover)
         for run in self._iterate_retired_runs():
             run.start_window()
@@ -303,7 +308,10 @@ class SyncService:
         is_bulk = self._local.node_id not in state.registry or self.weights.snapshot_epoch is not None
         voting_epoch = ledger.estimate_latest_epoch() - MAX_VOTER_LAG_EPOCHS
         is_bulk = (is_bulk or ledger.tip_epoch < voting_epoch) and not self.weights.has_timed_out()
-        sources = self._sources.list_sources(state, is_stale, is_bulk and state.epoch >= voting_epoch)
+        if state.epoch < voting_epoch:
+            sources = self._sources.list_ledger_sources(state, is_stale)
+        else:
+            sources = self._sources.list_sources(state, is_stale, is_bulk)
         if is_stale or not ledger.has_trusted_epoch():
             sources = self._sources.drop_silent_sources(sources)
         for stream in (Stream.ENTRY,) if ledger.is_caught_up else (Stream.ENTRY, Stream.BLOCK, Stream.STATE):

@@ -1,18 +1,20 @@
 """Chooses the peers that a node downloads from. The order is stable, so that downloads reuse their paths."""
 
+import itertools
 from collections import deque
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, can_connect, is_public
 from loom_mesh.chain.state import ChainState
 from loom_mesh.network.interface import Transport
-from loom_mesh.sync.busy_nodes import find_busy_nodes
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
+from loom_mesh.sync.server_roles import find_busy_nodes, has_many_servers
 
 MAX_CLAIMANT_COUNT = 8
 MAX_SCARCE_CLAIMANT_COUNT = 2
 MAX_SILENT_SOURCE_COUNT = 16
 MAX_APPLICANT_COUNT = 32
+MAX_NEIGHBOR_COUNT = 12
 NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
 
 
@@ -21,6 +23,7 @@ class SourceSelector:
         self._transport, self._own_key, self._planned_bytes_per_second = transport, own_key, planned_bytes_per_second
         self.claimants: deque[bytes] = deque(maxlen=MAX_CLAIMANT_COUNT)  # They claim to have what this node lacks.
         self.applicants: dict[bytes, None] = {}  # The latest admitted peers without an account that have polled.
+        self.neighbors: list[bytes] = []  # Their paths are open.
         self._version: tuple[int, int] | None = None
         self._public_keys: list[bytes] = []
         self._other_keys: list[bytes] = []
@@ -33,13 +36,23 @@ class SourceSelector:
         has_path = len(self._public_keys) > MAX_SCARCE_CLAIMANT_COUNT or any(
             map(self._transport.is_connected, self._other_keys[:MAX_SOURCE_COUNT])
         )
-        if is_bulk and has_path and len(self._other_keys) > 2 * len(self._public_keys):
+        if is_bulk and has_path and len(self._other_keys) > min(MAX_SOURCE_COUNT, 2 * len(self._public_keys)):
             keys = self._other_keys[: 2 * MAX_SOURCE_COUNT]
         else:
             keys = [*self.claimants, *self._public_keys[:MAX_SOURCE_COUNT], *self._other_keys[:MAX_SOURCE_COUNT]]
+            if has_many_servers(state) and not (is_bulk or is_stale):
+                keys = self.neighbors[:MAX_NEIGHBOR_COUNT] + keys
         keys += filter(self._transport.has_relay, self._unconnectable_keys[:MAX_SOURCE_COUNT])
         contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
         return [key for key in dict.fromkeys(contacts + keys) if key != self._own_key]
+
+    def list_ledger_sources(self, state: ChainState, is_stale: bool) -> list[bytes]:
+        """For a ledger that is far behind. Its directory nodes may have left, so half of the sources need no lookup."""
+        sources = self.list_sources(state, is_stale, is_bulk=False)
+        if not has_many_servers(state):
+            return sources
+        pairs = itertools.zip_longest(sources, self._other_keys[:MAX_SOURCE_COUNT])
+        return list(dict.fromkeys(filter(None, itertools.chain.from_iterable(pairs))))
 
     def drop_silent_sources(self, sources: list[bytes]) -> list[bytes]:
         """A download queries all sources in turn, so the departed members of an old state would hide the live peers.

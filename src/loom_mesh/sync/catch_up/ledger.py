@@ -17,6 +17,7 @@ from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 from loom_mesh.sync.catch_up.state_sync import StateSync
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel, EntryDownload
+from loom_mesh.sync.server_roles import has_many_servers
 from loom_mesh.sync.streams import Stream
 
 MIN_PARALLEL_ENTRY_COUNT = 8
@@ -26,6 +27,7 @@ MAX_REGISTRATION_LAG_EPOCHS = 5
 MAX_STATE_GROWTH = 8  # In one skip. It bounds the download that a forged block can cause.
 STATE_GROWTH_ALLOWANCE_BYTES = 64 << 10
 EXPIRING_TIMEOUT_SHARE = 0.25  # Of the timeout, for a state that peers may have deleted.
+ACCOUNT_BYTES = 160  # In the transfer of a state, with a mix of founders and later members.
 ACCOUNTS_PER_ENTRY = 2  # This many accounts of a state take the bytes of a small entry.
 
 
@@ -102,6 +104,14 @@ class Ledger:
 
     def estimate_latest_epoch(self) -> int:
         return self.state.epoch if self.is_caught_up else max(self.state.epoch, self.reported_epoch, self.trusted_epoch)
+
+    def estimate_skip_saving(self, snapshot_epoch: int) -> int:
+        """Return by how many bytes the entries up to `snapshot_epoch` exceed a state, in a mesh with full bodies."""
+        state = self.state
+        if not (self._may_skip and has_many_servers(state)):
+            return 0
+        entry_bytes = self._rules.genesis.plan.body_bytes + len(state.registry) // 8
+        return max(0, (snapshot_epoch - state.epoch) * entry_bytes - ACCOUNT_BYTES * len(state.accounts))
 
     def append_entry(self, entry: LedgerEntry) -> None:
         """Store the verified successor of the latest entry."""

@@ -3,6 +3,8 @@
 Equal shares would let every download of a burst fall behind the chain. All servers therefore admit few downloads at a
 time, in the same order. A node with an account that lacks few epochs bypasses that order. Requests of voters have
 slots of their own, since at steady churn a download is always waiting.
+
+A mesh with many servers needs no guaranteed shares. There, only a voter's request competes with the exchange.
 """
 
 import functools
@@ -21,6 +23,7 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.chunk_source import ChunkSource
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
+from loom_mesh.sync.server_roles import has_many_servers
 from loom_mesh.sync.streams import Stream
 
 MAX_ADMITTED_COUNT = 3
@@ -87,6 +90,7 @@ class SyncServer:
         self._shortage_count = self._min_quota_bytes = 0
         self._guaranteed_bytes = [0.0, 0.0]  # By `is_repair`.
         self.is_busy = False  # This node has a heavy role, and enough others have none. It serves only what is urgent.
+        self.unmeasured_bytes = 0  # What this node relays of operations per epoch. The spare bytes include it.
 
     def list_requested_snapshots(self) -> list[int]:
         return sorted(self._snapshot_pins, reverse=True)
@@ -108,10 +112,8 @@ class SyncServer:
         if not was_overdue:
             offered_bytes = min(guaranteed_bytes, self._affordable_bytes)
             self._adjust_slot_count(is_underused=self._admitted_bytes < MIN_USED_SHARE * offered_bytes)
-        self._admitted_bytes, self._affordable_bytes = (
-            0,
-            self._transport.budget.get_available_bytes(TrafficAccount.SYNC),
-        )
+        self._admitted_bytes = 0
+        self._affordable_bytes = self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
         self._guaranteed_bytes = [min(0, balance) + guaranteed_bytes for balance in self._guaranteed_bytes]
         if self._overdue_count % VOTER_RENEWAL_WINDOWS == 0:
             self._voter_bytes, self._urgent_voter_bytes, self._copy_counts = Counter(), 0, Counter()
@@ -182,7 +184,7 @@ class SyncServer:
             step = 1 if budget.count_spare_bytes() < needed_bytes else -1
             self._shortage_count = max(0, min(MAX_SHORTAGE_COUNT, self._shortage_count + step))
         is_short = 2 * self._shortage_count >= MAX_SHORTAGE_COUNT and not (self._is_overdue() or self.is_busy)
-        if is_short or self._min_quota_bytes:
+        if is_short or self._min_quota_bytes or has_many_servers(self._state):
             self._min_quota_bytes = is_short * (needed_bytes + plan.urgent_sync_bytes)
             budget.sync_guarantee_bytes = self._min_quota_bytes
 
@@ -206,7 +208,8 @@ class SyncServer:
         self._transport.budget.sync_guarantee_bytes = max(self._min_quota_bytes, has_quota * quota_bytes)
         is_repair = is_admitted and self._downloads[peer].is_repair
         balance = self._guaranteed_bytes[is_repair]
-        server = self._urgent_server if is_urgent or (is_admitted and balance > 0) else self._idle_server
+        is_guaranteed = is_admitted and balance > 0 and not self._serves_only_spare_bytes()
+        server = self._urgent_server if is_urgent or is_guaranteed else self._idle_server
         # The queue of a public node is rarely short, and a peer that can reach no other would be refused for good.
         server.min_queue_bytes = MIN_QUEUE_BYTES + is_dependent * self._archive.layout.delta_bytes
         previous_bytes = server.sent_data_bytes
@@ -231,6 +234,8 @@ class SyncServer:
 
     def _get_urgent_priority(self, key: ChunkKey) -> Priority:
         """With one group no sketch travels, so votes fill the links and would starve any lower priority."""
+        if self._serves_only_spare_bytes():
+            return Priority.BULK if key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS else Priority.BACKGROUND
         is_control = key.stream == Stream.ENTRY or self._state.assignments[0].era.group_count == 1
         return Priority.CONTROL if is_control else Priority.BULK
 
@@ -309,7 +314,10 @@ class SyncServer:
         is_voter = self._is_voter_request(peer, key)
         if size is None or (self._is_overdue() and not is_voter):
             return None
-        if self.is_busy and not (self._is_urgent(peer, key) or budget.is_extended() or self._state.is_finished):
+        if self._serves_only_spare_bytes():
+            if (self.is_busy and not is_voter) or size > self._count_spare_bytes(peer, is_voter):
+                return None
+        elif self.is_busy and not (self._is_urgent(peer, key) or budget.is_extended() or self._state.is_finished):
             return None
         if 0 < self._overdue_count < LONG_PAUSE_WINDOWS and self._state.find_node_id(peer) not in self._state.registry:
             return None
@@ -322,6 +330,16 @@ class SyncServer:
             if self._window_bytes >= plan.urgent_sync_bytes and not (is_voter or key.stream == Stream.ENTRY):
                 reserved_bytes = max(reserved_bytes, plan.repair_reserve_bytes)
         return size if size + reserved_bytes <= budget.get_available_bytes(TrafficAccount.SYNC) else None
+
+    def _serves_only_spare_bytes(self) -> bool:
+        is_running = not (self._state.is_finished or self._transport.budget.is_extended())
+        return is_running and has_many_servers(self._state)
+
+    def _count_spare_bytes(self, peer: bytes, is_voter: bool) -> int:
+        """A quota raises the expected size of the window by at most `urgent_sync_bytes`, so a full node has none."""
+        has_quota = is_voter or self._min_quota_bytes > 0 or self._reaches_only_public_nodes(peer)
+        quota_bytes = has_quota * self._archive.rules.genesis.plan.urgent_sync_bytes
+        return self._transport.budget.count_spare_bytes() + quota_bytes - self.unmeasured_bytes
 
     def _is_overdue(self) -> bool:
         return self._overdue_count > 0 and not self._transport.budget.is_extended()

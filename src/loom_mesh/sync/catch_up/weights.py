@@ -175,6 +175,8 @@ class WeightSync:
                 snapshot_bytes *= REPEAT_COST_FACTOR**self._repeat_count
             share = MIRROR_SNAPSHOT_SHARE if epoch in self._list_mirrored_epochs() else COMPRESSED_SNAPSHOT_SHARE
             byte_count = delta_count * layout.delta_bytes + share * snapshot_bytes
+            if epoch is None and snapshot_epochs:
+                byte_count += self._ledger.estimate_skip_saving(max(snapshot_epochs))
             byte_count *= CURRENT_BASE_DISCOUNT if epoch is not None and epoch == self.snapshot_epoch else 1
             return byte_count * FAILURE_COST_FACTOR ** self._failure_counts[epoch]
 

@@ -177,6 +177,9 @@ class History:
             self._peer_delay_ticks = 4 * REPAIR_TIMEOUT_TICKS
             self.request_epoch(epoch, needs_delta=False)
 
+    def has_requests(self) -> bool:
+        return bool(self._requests)
+
     def has_leavers(self) -> bool:
         return bool(self._leavers)
 
@@ -240,17 +243,20 @@ class History:
             self._scanned.append(holding)
             return self._scanned
         if self._scan_end_tick is None:
-            self._scan_end_tick, ledger = self._scan_tick_count, self._ledger
-            arguments = self._layout, ledger.state, self._holder.find_seed(ledger.state)
-            self._extra = self._extra or deque(
-                history_scan.list_extra_entries(*arguments, ledger.first_epoch)
-                + history_scan.list_extra_deltas(*arguments)
-            )
+            self._scan_end_tick = self._scan_tick_count
+            self._extra = self._extra or deque(self._list_extra_holdings())
         # The extra holdings get as many ticks as the scan took.
         if self._scan_tick_count < max(self._layout.state_interval_epochs, 2 * self._scan_end_tick * bool(self._extra)):
             return self._extra
         self._start_scan()
         return self._share
+
+    def _list_extra_holdings(self) -> list[Holding]:
+        state = self._ledger.state
+        seed = self._holder.find_seed(state)
+        holdings = history_scan.list_extra_entries(self._layout, state, seed, self._ledger.first_epoch)
+        holdings += history_scan.list_extra_deltas(self._layout, state, seed)
+        return history_scan.select_scarce_holdings(self._layout, state, holdings)
 
     def _check_next_holding(self) -> None:
         if self._queue is None and (queue := self._select_queue()):

@@ -23,6 +23,8 @@ from loom_mesh.sync.streams import Stream
 MAX_STRIPE_EPOCHS = 32
 MAX_STRIPE_BYTES = 16 << 20
 MAX_WEIGHT_CHUNK_COUNT = 64  # In one step of a repair.
+MIN_VOTER_SHARE = 0.5  # Of the registry. If 15% are hostile, over a third are still honest holders.
+PRUNING_MARGIN_SEGMENTS = 4  # Extra holders fetch a segment's deltas this long before its voters may delete them.
 
 
 class Content(IntEnum):
@@ -113,6 +115,23 @@ def list_extra_deltas(layout: StorageLayout, state: ChainState, seed: bytes) -> 
     ]
     stripes.sort(key=lambda stripe: compute_rank(seed, stripe.start))
     return [Holding(stripe, Content.DELTAS) for stripe in stripes]
+
+
+def select_scarce_holdings(layout: StorageLayout, state: ChainState, holdings: list[Holding]) -> list[Holding]:
+    """Return the extra `holdings` that too few of their voters still store. A finished run records no departures."""
+    if state.is_finished or not layout.has_extra_holders(len(state.registry)):
+        return holdings
+    # A founder that has never needed a recovery nonce has never lost its store.
+    accounts = map(state.accounts.__getitem__, state.registry)
+    epochs = sorted(item.presence_epoch if item.nonce or item.possession_proof else 0 for item in accounts)
+    voter_epoch = epochs[int(MIN_VOTER_SHARE * len(epochs))]
+    pruning_epoch = layout.find_retention_start(state.epoch + PRUNING_MARGIN_SEGMENTS * layout.segment_epochs)
+    last_delta_epoch = max(voter_epoch, pruning_epoch)
+    return [
+        holding
+        for holding in holdings
+        if holding.epochs.start <= (last_delta_epoch if holding.content >= Content.DELTAS else voter_epoch)
+    ]
 
 
 def split_holdings(layout: StorageLayout, missing: EpochSet) -> list[Holding]:

@@ -42,6 +42,7 @@ class HistoryServer:
         self._challengers: set[bytes] = set()
         self.requesters: dict[bytes, None] = {}  # The latest peers that have asked for old epochs.
         self._uplink_bytes = self._end_time = 0.0
+        self.uses_only_spare_bytes = False  # A full node then has no quota, and none guarantees link time.
 
     def start_window(self, epoch_seconds: float, is_handover: bool) -> None:
         self._rate_factor = HANDOVER_RATE_FACTOR if is_handover else 1
@@ -64,7 +65,12 @@ class HistoryServer:
         is_exhausted = key.stream == Stream.HISTORY and used_bytes[key.stream] >= self._plan.old_delta_bytes
         if is_exhausted or self._outbox.time() > self._end_time:
             return self._transport.budget.get_available_bytes(TrafficAccount.SYNC)
-        return used_bytes[key.stream] if key.stream == Stream.OLD_LEDGER else used_bytes.total()
+        byte_count = used_bytes[key.stream] if key.stream == Stream.OLD_LEDGER else used_bytes.total()
+        if self.uses_only_spare_bytes:
+            budget = self._transport.budget
+            spare_bytes = budget.count_spare_bytes() + self._plan.urgent_sync_bytes
+            byte_count += max(0, budget.get_available_bytes(TrafficAccount.SYNC) - spare_bytes)
+        return byte_count
 
     def handle_request(self, peer: bytes, request: ChunkRequest) -> None:
         key, previous_bytes = request.key, self._server.sent_data_bytes
@@ -97,7 +103,7 @@ class HistoryServer:
 
     def _get_priority(self, key: ChunkKey) -> Priority:
         is_guaranteed = self._sent_bytes[key.stream] < GUARANTEED_UPLINK_SHARES[key.stream] * self._uplink_bytes
-        return Priority.BULK if is_guaranteed else Priority.BACKGROUND
+        return Priority.BULK if is_guaranteed and not self.uses_only_spare_bytes else Priority.BACKGROUND
 
 
 def _convert_key(key: ChunkKey) -> ChunkKey:

@@ -1,0 +1,31 @@
+"""Which nodes serve downloads. A large mesh has so many that each needs to give only its spare bytes."""
+
+from collections.abc import Set
+
+from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
+from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.vote_tree import get_aggregators
+from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
+
+MIN_IDLE_PUBLIC_COUNT = 16  # Peers behind symmetric NATs have no other servers, and hostile ones may withhold.
+
+
+def has_many_servers(state: ChainState) -> bool:
+    """Return whether every download can outrun the chain without a guaranteed share of any server."""
+    return len(state.registry) > MAX_SOURCE_COUNT and len(state.roster.public_nodes) > MIN_IDLE_PUBLIC_COUNT
+
+
+def count_relayed_operation_bytes(local: LocalState) -> int:
+    """Return what this node sends of a full body."""
+    trees = create_broadcast_trees(local.state, local.plan.uplink_bytes_per_second)
+    return trees.count_children(local.node_id, Stream.OPERATIONS) * local.plan.body_bytes
+
+
+def find_busy_nodes(state: ChainState, planned_bytes_per_second: float) -> Set[int]:
+    """Return the nodes whose roles need their bytes if a view fails, unless the mesh has too few other servers."""
+    public_nodes = state.roster.public_nodes
+    if len(public_nodes) <= MIN_IDLE_PUBLIC_COUNT:
+        return frozenset()
+    nodes = get_aggregators(state, planned_bytes_per_second)
+    return nodes if len(set(public_nodes).difference(nodes)) >= MIN_IDLE_PUBLIC_COUNT else frozenset()
