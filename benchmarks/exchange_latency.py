@@ -123,7 +123,7 @@ class ModelledNode:
         model, message = self.model, effect.message
         byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(message)), model.plan.datagram_bytes)
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
-        account = get_part_account(message.key, self.state.epoch) if is_part else TrafficAccount.FINALITY
+        account = get_part_account(message.key, self.state) if is_part else TrafficAccount.FINALITY
         for item in effect.receivers:
             receiver = model.nodes[item] if isinstance(item, int) else model.nodes_by_key[item.transport_key]
             is_skipped = receiver is self or (

@@ -9,13 +9,14 @@ import functools
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.byte_table import VOTE_BYTES
 from loom_mesh.chain.links import get_reachability, get_weight
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Era
@@ -28,7 +29,7 @@ PUBLIC_SHARE = 0.5  # If fewer nodes are public, their uplinks count less in pro
 ROOT_COUNT = 4
 ATTESTATION_COPY_COUNT = 8
 COLLECTOR_COUNT = 8
-MIN_USUAL_COLLECTOR_COUNT = 4
+USUAL_COLLECTOR_COUNT = 4
 ROTATION_EPOCHS = 16  # Of a role's collectors, so that two hostile ones cannot hide false results for an era.
 INPUT_RELAY_COUNT = 2
 MERGERS_PER_THRESHOLD, MIN_MERGER_COUNT = 1.55, 24  # The other members of a merging group are its reserve.
@@ -99,6 +100,7 @@ class TrafficSchedule:
             return math.inf
         share = BYTE_BUDGET_FACTOR - FAST_RESERVE_FACTOR * self._is_fast(node_id)
         input_bytes = plan.delta_inbound_bytes + self._input_bytes.get(node_id, 0)
+        input_bytes += (node_id in self.usual_collectors) * self._count_mergers(0) * VOTE_BYTES
         return 2 * share * plan.mean_transfer_bytes + plan.spare_bytes / 2 - input_bytes
 
     def list_collectors(self, role: int) -> list[int]:
@@ -109,12 +111,14 @@ class TrafficSchedule:
 
     @property
     def usual_collector_count(self) -> int:
-        """A role's first collectors get its votes unless they fail. They have no other role, if possible."""
-        return min(
-            COLLECTOR_COUNT,
-            len(self._hubs),
-            max(MIN_USUAL_COLLECTOR_COUNT, len(self._hubs) // self._topology.role_count),
-        )
+        """A role's first collectors get its votes unless they fail."""
+        return min(USUAL_COLLECTOR_COUNT, len(self._hubs))
+
+    @functools.cached_property
+    def usual_collectors(self) -> Set[int]:
+        """At any time, half of these nodes each receive the votes of a group."""
+        roles = range(self._topology.role_count)
+        return {node for role in roles for node in self.list_collectors(role)[:USUAL_COLLECTOR_COUNT]}
 
     def list_usual_ranks(self, epoch: int) -> list[int]:
         """Return the indices of the two collectors of a role that get all its votes. One changes at a time."""
@@ -243,14 +247,17 @@ class TrafficSchedule:
         return min(count, size) if self._has_byte_budgets else size
 
     def _order_mergers(self, group: int) -> list[int]:
-        """Return the members in the order in which they receive inputs. Fast ones are the first choice as reserves."""
+        """Return the members in the order in which they receive inputs. Fast ones and collectors are the reserves."""
         if group not in self._merger_orders:
             attesters, members, count = (
                 self._era.get_attesters(group),
                 self._era.groups[group],
                 self._count_mergers(group),
             )
-            nodes = [*sorted(attesters, key=self._is_fast), *members[len(attesters) :]]
+            nodes = [
+                *sorted(attesters, key=lambda node: (self._is_fast(node), node in self.usual_collectors)),
+                *members[len(attesters) :],
+            ]
             usual_nodes = set(nodes[:count])
             order = self._order_receivers([node for node in members if node in usual_nodes])
             self._merger_orders[group] = order + nodes[count:]
@@ -270,10 +277,17 @@ class TrafficSchedule:
 
     def _map_max_children(self, stage: int, nodes: Iterable[int]) -> dict[int, int]:
         """The limit is computed once for all nodes of a group that have the same class, pace and budget."""
-        links, slow_nodes, input_bytes = self._links, self._slow_nodes, self._input_bytes
+        links, slow_nodes = self._links, self._slow_nodes
+        input_bytes, collectors = self._input_bytes, self.usual_collectors
         classes = [(get_reachability(link), _is_fast_link(link)) for link in range(256)]
         kinds = {
-            node: (self._group_indices[node], classes[links[node]], node in slow_nodes, node in input_bytes)
+            node: (
+                self._group_indices[node],
+                classes[links[node]],
+                node in slow_nodes,
+                node in input_bytes,
+                node in collectors,
+            )
             for node in nodes
         }
         examples = {kind: node for node, kind in kinds.items()}
@@ -293,7 +307,10 @@ class TrafficSchedule:
         """Return the limit for the outputs of `stage`. Sketches and delta together stay within the planned uploads."""
         plan, round_count = self._plan, self._topology.round_count
         count = plan.count_max_uploads(stage)
-        if self._is_public(node_id) or 0 < stage < round_count:
+        if 0 < stage < round_count:  # Only some of the members are sources.
+            group = self._group_indices[node_id]
+            return max(count, len(self._era.groups[group]) // self._count_mergers(group) + 1)
+        if self._is_public(node_id):
             return count
         if round_count == 0:
             return count + plan.spare_bytes // plan.part_bytes[0]

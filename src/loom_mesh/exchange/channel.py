@@ -18,7 +18,7 @@ from loom_mesh.chain.planner import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, TrafficSchedule
-from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.state import Assignment, ChainState
 from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree
 from loom_mesh.chain.vote_tree import VoteTree, create_vote_tree
 from loom_mesh.network.budget import TrafficAccount
@@ -63,9 +63,15 @@ def is_output_stream(stream: int) -> bool:
     return stream > FIRST_EXCHANGE_STREAM and not is_attestation_stream(stream)
 
 
-def get_part_account(key: ChunkKey, tip_epoch: int) -> TrafficAccount:
-    """Return the account of the credit. A window expects the parts of the next two blocks."""
-    return TrafficAccount.BLOCK_DATA if key.index <= tip_epoch + DELTAS_PER_WINDOW else TrafficAccount.EXCHANGE
+def _is_merged_stream(stream: int, state: ChainState) -> bool:
+    topology = state.assignments[-1].era.exchange.topology
+    return stream >= get_output_stream(topology.group_count * topology.slice_count)
+
+
+def get_part_account(key: ChunkKey, state: ChainState) -> TrafficAccount:
+    """Return the account of the credit. Only a sketch that is three blocks ahead can wait for the next window."""
+    is_optional = key.index > state.epoch + DELTAS_PER_WINDOW and not _is_merged_stream(key.stream, state)
+    return TrafficAccount.EXCHANGE if is_optional else TrafficAccount.BLOCK_DATA
 
 
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
@@ -111,6 +117,7 @@ class Channel:
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
+        self.transfer_times: dict[int, float] = {}  # By role, when its latest result began to travel.
         self.locked_epoch = 0  # The latest with a lock in view 0.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
@@ -422,7 +429,7 @@ class Channel:
         return TrafficAccount.BLOCK_DATA if self._is_funded(key) else TrafficAccount.EXCHANGE
 
     def _is_push_refused(self, node_id: int, key: ChunkKey) -> bool:
-        account = get_part_account(key, self.local.state.epoch)
+        account = get_part_account(key, self.local.state)
         return is_output_stream(key.stream) and self._transport.is_throttled(
             self._get_peer(node_id).transport_key, account
         )
@@ -449,10 +456,8 @@ class Channel:
         Two kinds of inputs precede all of them: partial averages, which are few, and those that few nodes produce.
         """
         route, lead = self._routes.get(key.stream), max(0, key.index - self.local.state.epoch)
-        is_merged, is_scarce = (
-            key.stream >= self._get_first_merged_stream(),
-            route and len(route.tree.producers) < BACKUP_COUNT,
-        )
+        is_merged = _is_merged_stream(key.stream, self.local.state)
+        is_scarce = route is not None and len(route.tree.producers) < BACKUP_COUNT
         lead = 0 if (is_merged or is_scarce) and self._is_merge_input(key.stream) else lead - (lead > 1 and is_merged)
         return (
             Priority.CONTROL
@@ -462,10 +467,6 @@ class Channel:
 
     def _is_merge_input(self, stream: int) -> bool:
         return stream < get_output_stream(self.local.state.assignments[-1].era.exchange.topology.delta_outputs.start)
-
-    def _get_first_merged_stream(self) -> int:
-        topology = self.local.state.assignments[-1].era.exchange.topology
-        return get_output_stream(topology.group_count * topology.slice_count)
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
         return self.repair_bytes * (key.index > self.local.state.epoch + 1)

@@ -101,7 +101,7 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
     def get_exchange_account(message: ChunkMessage) -> TrafficAccount | None:
         is_request = isinstance(message, ChunkRequest) and message.action != ChunkAction.CANCEL
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
-        return get_part_account(message.key, services.local.state.epoch) if is_request or is_part else None
+        return get_part_account(message.key, services.local.state) if is_request or is_part else None
 
     def handle_sync_message(peer: Peer, message: ChunkMessage) -> None:
         sync.handle_message(peer.transport_key, message, services.tickets.is_admitted(peer.transport_key))
