@@ -308,8 +308,7 @@ class TrafficSchedule:
         plan, round_count = self._plan, self._topology.round_count
         count = plan.count_max_uploads(stage)
         if 0 < stage < round_count:  # Only some of the members are sources.
-            group = self._group_indices[node_id]
-            return max(count, len(self._era.groups[group]) // self._count_mergers(group) + 1)
+            return count + self._has_byte_budgets
         if self._is_public(node_id):
             return count
         if round_count == 0:
