@@ -47,7 +47,7 @@ class Mesh:
         self.aggregators = set(self.random.sample(candidates, round(AGGREGATOR_SHARE * len(nodes))))
         self.origins = sorted(self.aggregators, key=self.rates.__getitem__)[-20:][:ORIGIN_COUNT]
         self.keys, self.stop_epochs, self.epoch = [int(2**53 * self.random.random()) for _ in nodes], {}, 0
-        self.scheduler, self.idle_times = Scheduler(), [0.0] * len(nodes)
+        self.scheduler, self.idle_times, self.full_nodes = Scheduler(), [0.0] * len(nodes), set()
         self.clock, self.arrival_times, self.sent_bytes = ProcessClock(self.scheduler), {}, Counter()
         self.outboxes, trees = [Outbox(self.clock.time) for _ in nodes], self.create_trees()
         self.broadcasts = [Broadcast(self.outboxes[node], self.create_local_state(node), trees) for node in nodes]
@@ -82,7 +82,7 @@ class Mesh:
         byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(effect.message)), DATAGRAM_BYTES)
         if self.idle_times[node] < now:
             self.idle_times[node] = now + (draw() < self.options.bulk_share) * draw() * BULK_BYTES / rate
-        for receiver in effect.receivers:
+        for receiver in () if node in self.full_nodes else effect.receivers:
             self.idle_times[node] += (byte_count + TransportLimits.link_overhead_bytes) / rate
             self.sent_bytes[node] += byte_count
             if draw() >= self.options.loss_rate:
@@ -103,11 +103,14 @@ class Mesh:
         """Return, for each certificate, the sorted arrival times."""
         trees, results = self.create_trees(), []
         self.sent_bytes.clear()
+        self.full_nodes.clear()
         for node, broadcast in enumerate(self.broadcasts):
             self.run_event(node, broadcast.handle_finalization, self.create_local_state(node), trees)
             if self.random.random() < CHURN_PER_EPOCH and node not in self.origins:
                 self.stop_epochs.setdefault(node, self.epoch)
         self.scheduler.advance_time(3)
+        nodes = sorted(trees.relays)
+        self.full_nodes = set(self.random.sample(nodes, round(self.options.full_share * len(nodes))))
         for kind in (Kind.PREPARE, Kind.COMMIT):
             aggregate = Aggregate(bytes(self.options.certificate_bytes - 100), bytes(48))
             certificate, start_time = Certificate(Topic(kind, self.epoch + 1), bytes(32), aggregate), self.scheduler.now
@@ -133,6 +136,7 @@ def main():
     parser.add_argument("--loss-rate", type=float, default=0.01)
     parser.add_argument("--silent-share", type=float, default=0.017, help="public nodes that relay nothing")
     parser.add_argument("--false-rates", action="store_true", help="they declare the fastest uplinks behind NAT")
+    parser.add_argument("--full-share", type=float, default=0, help="relays that drop their copies in an epoch")
     options = parser.parse_args()
     mesh, results, sent_bytes = Mesh(options), [], []
     for epoch in range(options.epochs):

@@ -19,16 +19,14 @@ class Line:
     """Each node has the two previous ones as its sources, and the next one as its child."""
 
     def __init__(self, create_network, node_count, known=()):
-        self.network, self.nodes, self.withholders = create_network(node_count, self.deliver_message), [], []
+        self.network, self.nodes = create_network(node_count, self.deliver_message), []
         for node, outbox in enumerate(self.network.outboxes):
             local = self.network.create_local_state(
                 node, state=SimpleNamespace(epoch=0), plan=SimpleNamespace(body_bytes=BODY_BYTES)
             )
             sources = [source for source in (node - 1, node - 2) if source >= 0]
             neighbors = Neighbors([], sources[:1], sources, [node + 1], [node + 1, node + 2], [], 4)
-            self.nodes.append(
-                BodyTransfer(outbox, local, lambda neighbors=neighbors: neighbors, self.withholders.append)
-            )
+            self.nodes.append(BodyTransfer(outbox, local, lambda neighbors=neighbors: neighbors))
             self.nodes[node].list_known_operations = lambda: known
 
     def deliver_message(self, sender, receiver, message):
@@ -70,7 +68,10 @@ def test_body_passes_a_relay_that_withholds_its_operations(create_line):
     line.network.silent_nodes = {2}
     line.publish_body(body, PRESENCES)
     assert [line.nodes[node].find_body(hash_body(body)) for node in (1, 3, 4)] == [body] * 3
-    assert 2 in line.withholders
+    line.network.sent_messages.clear()
+    line.network.schedule_event(3, 0, line.nodes[3].add_outline, 1, 1, bytes(32), (bytes(6),), 2)
+    line.network.scheduler.advance_time(0.01)
+    assert line.count_messages(BodyRequest) == {(3, 1): 1}  # The next request avoids it.
 
 
 def test_withheld_body_causes_few_requests(create_line):

@@ -62,22 +62,13 @@ class _NamedBody:
     missing_ids: dict[bytes, set[int]]  # Each with the peers that wait for its operation.
     operations: dict[bytes, Operation] = field(default_factory=dict)  # By id.
     body: Body | None = None
-    failed_holder: int | None = None  # Of the first request.
     byte_count: int = 0
     stranger_bytes: int = 0
     reply_counts: Counter[tuple[int, bytes]] = field(default_factory=Counter)
 
 
 class BodyTransfer:
-    def __init__(
-        self,
-        outbox: Outbox,
-        local: LocalState,
-        get_neighbors: Callable[[], Neighbors],
-        on_withheld: Callable[[int], None],
-    ) -> None:
-        """`on_withheld` receives a peer that did not supply a body which another one then did."""
-        self._on_withheld = on_withheld
+    def __init__(self, outbox: Outbox, local: LocalState, get_neighbors: Callable[[], Neighbors]) -> None:
         self._outbox, self._local, self._get_neighbors, self._timers = outbox, local, get_neighbors, Timers(outbox)
         self._bodies: dict[tuple[int, bytes, Outline], _NamedBody] = {}
         self._failed_holders: set[int] = set()  # They have left the latest request to them unanswered.
@@ -180,8 +171,6 @@ class BodyTransfer:
         body = tuple(named.operations[item] if isinstance(item, bytes) else item for item in named.outline)
         if hash_body(body) == named.digest and len(msgspec.msgpack.encode(body)) <= self._local.plan.body_bytes:
             named.body = body
-            if named.failed_holder is not None:
-                self._on_withheld(named.failed_holder)
             self._outbox.emit(BodyCompleted(named.epoch, body))
 
     def _send_operation(self, named: _NamedBody, operation_id: bytes, node_id: int) -> None:
@@ -202,8 +191,6 @@ class BodyTransfer:
             self._failed_holders.difference_update(asked if len(asked) == 1 else ())
             return
         self._failed_holders.update(asked if len(asked) == 1 else ())
-        if attempt == 1 and asked:
-            named.failed_holder = asked[0]
         if named.epoch <= self._local.state.epoch or attempt >= MAX_REQUEST_COUNT:
             return
         neighbors, timing = self._get_neighbors(), self._local.timing

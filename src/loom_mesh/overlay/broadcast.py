@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from loom_mesh.chain.beacon import shuffle_nodes
-from loom_mesh.chain.broadcast_trees import BroadcastTrees, Stream
+from loom_mesh.chain.broadcast_trees import MIN_HEAVY_CHILD_COUNT, BroadcastTrees, Stream
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.network.budget import TrafficAccount
@@ -42,13 +42,14 @@ from loom_mesh.overlay.sources import SOURCE_COUNT as SOURCE_COUNT
 from loom_mesh.overlay.sources import Sources
 from loom_mesh.overlay.subscribers import COPY_FACTOR, Subscribers
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import PROPAGATION_SECONDS
 
 DIRECT_VIEW = 2  # From this view on, an origin also sends to the core, and so relies on no climb and no root.
 WIDE_CORE_VIEW = 6  # After so many failed views, the whole core may be silent.
 ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths to the roots.
 LEADER_EPOCH_COUNT = 3  # A leader opens its paths this early.
 MAX_CLIMB_COPY_COUNT = 3  # From a node that receives this early, a climb is not worth new paths.
-REQUEST_DELAY_HOPS = 1.5
+REQUEST_DELAY_HOPS, RELAY_REQUEST_DELAY_HOPS = 1.5, 0.5
 REQUEST_TIMEOUT_HOPS = 2.5
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
 
@@ -108,7 +109,7 @@ class Broadcast:
             int
         ] = ()  # Roots, or core nodes that reach them, to which proposals skip their climb.
         self._copy_seconds = 0.0  # For the latest certificate, at the planned rate.
-        self.bodies = BodyTransfer(outbox, local, self.get_neighbors, self._sources.demote_parent)
+        self.bodies = BodyTransfer(outbox, local, self.get_neighbors)
 
     @property
     def sources(self) -> list[int]:
@@ -272,16 +273,24 @@ class Broadcast:
         missing = self._missing.setdefault(announcement, _MissingMessage())
         if sender in missing.announcers:
             return
-        is_parent = sender in self._sources.list_parents(Stream.CONSENSUS)  # No push will follow.
         missing.announcers.append(sender)
-        self._schedule_request(announcement, 0 if is_parent else self._estimate_push_delay(sender))
+        self._schedule_request(announcement, self._estimate_push_delay(sender))
 
     def _estimate_push_delay(self, announcer: int) -> float:
-        """Return the seconds from an announcement until the parent's push is overdue."""
-        lead = self._tree.get_arrival_time(self._local.node_id) - self._tree.get_arrival_time(announcer)
-        return (
-            lead if 0 < lead < math.inf else 0
-        ) * self._copy_seconds + REQUEST_DELAY_HOPS * self._local.timing.hop_seconds
+        """Return the seconds from an announcement until a push is overdue. A whole subtree waits with a relay."""
+        node_id = self._local.node_id
+        if announcer in (*self._sources.list_parents(Stream.CONSENSUS), *self._tree.list_sources(node_id)):
+            return 0  # No push will follow, or only that of a slower replacement.
+        lead = self._tree.get_arrival_time(node_id) - self._tree.get_arrival_time(announcer)
+        is_relay = self._trees.count_children(node_id, Stream.CONSENSUS) >= MIN_HEAVY_CHILD_COUNT
+        hop_count = RELAY_REQUEST_DELAY_HOPS if is_relay else REQUEST_DELAY_HOPS
+        return (lead if 0 < lead < math.inf else 0) * self._copy_seconds + hop_count * self._get_hop_seconds()
+
+    def _get_hop_seconds(self) -> float:
+        """The measured hop includes earlier repairs, which must not delay the next ones."""
+        timing = self._local.timing
+        datagram_seconds = self._local.plan.datagram_bytes / timing.uplink_bytes_per_second
+        return min(timing.hop_seconds, max(datagram_seconds, PROPAGATION_SECONDS))
 
     def _schedule_request(self, announcement: Announcement, seconds: float) -> None:
         self._timers.schedule(announcement, seconds, functools.partial(self._send_request, announcement))
@@ -299,4 +308,4 @@ class Broadcast:
             holder = self._random.choice(holders)
         missing.asked_nodes.add(holder)
         self._send_message([holder], BroadcastRequest(announcement.topic))
-        self._schedule_request(announcement, REQUEST_TIMEOUT_HOPS * self._local.timing.hop_seconds)
+        self._schedule_request(announcement, REQUEST_TIMEOUT_HOPS * self._get_hop_seconds())

@@ -101,7 +101,7 @@ class Sources:
             self._omission_counts[stream] = max(0, self._omission_counts[stream] - 1)
 
     def demote_parent(self, node_id: int) -> None:
-        """`node_id` has withheld a body, or sent an invalid message."""
+        """`node_id` has sent an invalid message."""
         if node_id == self._parents.get(Stream.CONSENSUS):
             self._replace_parent(Stream.CONSENSUS, node_id)
 
