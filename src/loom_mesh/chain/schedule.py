@@ -20,7 +20,6 @@ from loom_mesh.chain.byte_table import VOTE_BYTES
 from loom_mesh.chain.links import get_reachability, get_weight
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Era
-from loom_mesh.chain.task_sizes import count_pacing_members
 from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree, build_trees
 
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.
@@ -268,12 +267,8 @@ class TrafficSchedule:
         return sorted(self.list_usual_mergers(self.get_group(role))) if is_merge else self._list_members(role)
 
     def _list_sources(self, role: int) -> Sequence[int]:
-        """The members that get a merge's inputs last would delay their subtrees."""
-        members = self._list_members(role)
-        if not self._topology.get_stage(role):
-            return [node for node in members if node not in self._slow_nodes]
-        count = count_pacing_members(self._era.threshold, len(members))
-        return members if self._plan.relay_factor > 1 else self.list_usual_mergers(self.get_group(role))[:count]
+        nodes = self._list_producers(role)
+        return nodes if self._topology.get_stage(role) else [node for node in nodes if node not in self._slow_nodes]
 
     def _map_max_children(self, stage: int, nodes: Iterable[int]) -> dict[int, int]:
         """The limit is computed once for all nodes of a group that have the same class, pace and budget."""
@@ -307,9 +302,7 @@ class TrafficSchedule:
         """Return the limit for the outputs of `stage`. Sketches and delta together stay within the planned uploads."""
         plan, round_count = self._plan, self._topology.round_count
         count = plan.count_max_uploads(stage)
-        if 0 < stage < round_count:  # Only some of the members are sources.
-            return count + self._has_byte_budgets
-        if self._is_public(node_id):
+        if self._is_public(node_id) or 0 < stage < round_count:
             return count
         if round_count == 0:
             return count + plan.spare_bytes // plan.part_bytes[0]
