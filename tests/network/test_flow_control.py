@@ -198,3 +198,13 @@ def test_revocation_drops_the_pushes_that_are_still_queued(network):
         sender.endpoint.send_message(receiver.peer, bytes([account]) * 500, Priority.BULK, account=account)
     network.advance_time(20)
     assert len(receiver.payloads) == 1
+
+
+def test_grants_leave_after_the_event_that_starts_the_window(network, revoked_pair):
+    """That event reports the finalization, which ends the window of P5."""
+    _, receiver = revoked_pair
+    sent_bytes = receiver.endpoint.sent_bytes
+    receiver.endpoint.budget.start_window(1)
+    assert receiver.endpoint.sent_bytes == sent_bytes
+    network.advance_time(0.1)
+    assert receiver.endpoint.sent_bytes > sent_bytes

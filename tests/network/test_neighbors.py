@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE
 from loom_mesh.network import lookup_datagrams
 from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.path_messages import AddressRecord, LookupReply, NodeAddresses
 from loom_mesh.network.paths import LEASE_SECONDS, MAPPING_SECONDS
@@ -211,3 +212,27 @@ def test_stolen_secret_does_not_decrypt_a_lookup_without_a_session(network, requ
     directory.restart_endpoint()
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="it uses the static keys"))
     assert lookup_datagrams.decode_lookup(directory.endpoint._sessions, lookup.data) is None
+
+
+def test_overdue_window_opens_few_undeclared_paths(network):
+    host, declared, *peers = start_home_nodes(network, 16)
+    endpoint, account = host.endpoint, TrafficAccount.BLOCK_DATA
+    endpoint.set_neighbors([declared.key])
+    for peer in [*peers, declared]:
+        endpoint.budget.is_overdue = True
+        if not endpoint.is_throttled(peer.key, account):
+            endpoint.send_message(peer.peer, b"query", Priority.CONTROL, account=account)
+    network.advance_time(3)
+    assert (count_open_paths(host, peers), count_open_paths(host, [declared])) == (3, 1)
+    assert not endpoint.is_throttled(peers[-1].key, TrafficAccount.DECISION)
+
+
+def test_full_window_keeps_its_paths_open(network):
+    host, peer = start_home_nodes(network, 2)
+    peer.endpoint.set_neighbors([host.key])
+    network.advance_time(10)
+    for _ in range(90):  # The fixture starts a window every few seconds.
+        budget = host.endpoint.budget
+        host.endpoint.sent_bytes += max(0, budget.get_limit_bytes() - budget.count_window_bytes())
+        network.advance_time(1)
+        assert peer.endpoint.is_connected(host.key)
