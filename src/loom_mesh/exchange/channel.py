@@ -439,7 +439,8 @@ class Channel:
         if key.index <= self.local.state.epoch + 1:
             return True
         byte_count = self.server.sent_data_bytes - self._window_start_bytes + self._count_unsent_bytes(key.index)
-        return byte_count < EARLY_UPLOAD_FACTOR * self._max_upload_bytes and not self.is_overdue()
+        max_bytes = min(EARLY_UPLOAD_FACTOR * self._max_upload_bytes, self._transport.budget.count_max_upload_bytes())
+        return byte_count < max_bytes and not self.is_overdue()
 
     def _count_unsent_bytes(self, end_epoch: int) -> int:
         """Return the bytes of the epochs before `end_epoch` that this node has yet to push."""
@@ -475,6 +476,8 @@ class Channel:
         """Return what an upload of `key` leaves for the next block. The budget keeps room for the usual downloads."""
         if not is_output_stream(key.stream):
             return 0
+        if self.server.sent_data_bytes - self._window_start_bytes >= self._transport.budget.count_max_upload_bytes():
+            return self._transport.budget.get_limit_bytes()
         byte_count = sum(size for other, size in self._repaired_bytes.items() if other not in self._chunks)
         if key.index <= self.local.state.epoch + 1:
             is_usual = self.server.sent_data_bytes - self._window_start_bytes < self._max_upload_bytes

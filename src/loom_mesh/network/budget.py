@@ -5,6 +5,7 @@ account may spend only while `counter + exposure + its reserve <= limit`. The ex
 send before a revocation reaches them. The reserve is what the more urgent accounts need to end the epoch.
 """
 
+import math
 import statistics
 from collections import Counter, deque
 from collections.abc import Callable, Hashable
@@ -80,6 +81,7 @@ class TrafficBudget:
         self._reserved_bytes = self._view_reserve_bytes = 0
         self._usual_samples = deque([int(byte_table.USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self._role_samples = self._usual_samples.copy()  # Without transfers of parts and catch-up.
+        self.role_bytes: int | None = None  # The same by the byte table. None: no other node can upload in its place.
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         # What the peers with credit can still send before a revocation reaches them.
         self.voter_exposure_bytes = self.other_exposure_bytes = 0
@@ -187,9 +189,13 @@ class TrafficBudget:
 
     def count_upload_room(self) -> int:
         """Return the uploads per window that this node's other roles leave. Repairs do not lower it."""
-        byte_count = self._limit_bytes - statistics.median_high(self._role_samples)
-        byte_count -= int(byte_table.SERVING_RESERVE_SHARE * self._view_reserve_bytes)
-        return max(byte_count, int(byte_table.GUARANTEED_UPLOAD_SHARE * self._limit_bytes))
+        return self._count_upload_bytes(byte_table.SERVING_RESERVE_SHARE)
+
+    def count_max_upload_bytes(self) -> float:
+        """Return the uploads beyond which the rest of a healthy window would take the reserve for failed views."""
+        if self.role_bytes is None or self.is_extended():
+            return math.inf
+        return self._count_upload_bytes(byte_table.DOWNLOAD_RESERVE_SHARE)
 
     def get_spent_share(self, account: TrafficAccount) -> float:
         return self._spent_bytes[account] / (_LIMITS[account].max_share * self._window_limit_bytes)
@@ -277,6 +283,11 @@ class TrafficBudget:
         if not self._exceeds_cap(self._window_limit_bytes):
             byte_count += min(exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
         return int(max(share * self._view_reserve_bytes, byte_count))
+
+    def _count_upload_bytes(self, reserve_share: float) -> int:
+        byte_count = self._limit_bytes - max(self.role_bytes or 0, statistics.median_high(self._role_samples))
+        byte_count -= int(reserve_share * self._view_reserve_bytes)
+        return max(byte_count, int(byte_table.GUARANTEED_UPLOAD_SHARE * self._limit_bytes))
 
     def _count_renewed_bytes(self) -> int:
         return self._window_limit_bytes - self._limit_bytes
