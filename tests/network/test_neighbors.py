@@ -57,12 +57,20 @@ def test_upcoming_paths_open_throughout_their_lead_time_and_undeclared_ones_expi
     assert (count_open_paths(host, peers[:1]), count_open_paths(host, peers[1:])) == (1, 0)
 
 
-def test_only_current_paths_open_without_spare_bytes(network, monkeypatch):
+@pytest.mark.parametrize(
+    ("method_name", "expected_count"), [("count_spare_bytes", 1), ("get_available_bytes", 0)], ids=["busy", "full"]
+)
+def test_upcoming_paths_open_in_a_busy_window_but_not_in_a_full_one(network, monkeypatch, method_name, expected_count):
     host, current, upcoming = start_home_nodes(network, 3)
-    monkeypatch.setattr(host.endpoint.budget, "count_spare_bytes", lambda: 0)
+    method = getattr(host.endpoint.budget, method_name)
+
+    def count_available_bytes(account=TrafficAccount.BLOCK_DATA):
+        return 0 if account is TrafficAccount.BLOCK_DATA else method(account)
+
+    monkeypatch.setattr(host.endpoint.budget, method_name, count_available_bytes)
     host.endpoint.set_neighbors([current.key], {upcoming.key: 10})
     network.advance_time(30)
-    assert (count_open_paths(host, [current]), count_open_paths(host, [upcoming])) == (1, 0)
+    assert (count_open_paths(host, [current]), count_open_paths(host, [upcoming])) == (1, expected_count)
 
 
 def count_bytes(host):

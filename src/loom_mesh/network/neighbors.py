@@ -52,8 +52,8 @@ class Neighbors:
                 elif now >= opening_time and paths.may_attempt(session):
                     if times is self._current_times:
                         is_funded = budget.can_open_path(TrafficAccount.TRANSPORT)
-                    else:
-                        is_funded = not budget.is_overdue and budget.count_spare_bytes() > 0
+                    else:  # A node that waited for spare bytes might open all of these in the era's first window.
+                        is_funded = not budget.is_overdue and budget.get_available_bytes(TrafficAccount.BLOCK_DATA) > 0
                     if is_funded and (session.path.attempt_count or self._try_count_opening()):
                         if not session.path.attempt_count:
                             budget.record_opening()
