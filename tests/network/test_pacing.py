@@ -114,3 +114,12 @@ def test_gossip_for_one_peer_shares_datagrams_and_keeps_its_order(network):
 @pytest.mark.parametrize("payload", [join_payloads([b"a"] * (MAX_MESSAGE_COUNT + 1)), join_payloads([b"abc"])[:-1]])
 def test_malformed_bundle_stays_one_message(payload):
     assert split_payload(payload) == [payload]
+
+
+def test_copies_of_a_certificate_leave_a_fast_relay_without_a_timer(network):
+    sender = network.add_host(uplink_bytes_per_second=5000, datagram_bytes=1280)
+    peer = network.add_host().peer
+    sender.endpoint.send_message(peer, bytes(1100), Priority.BULK)
+    for _ in range(6):
+        sender.endpoint.send_message(peer, bytes(570), Priority.BROADCAST)
+    assert not sender.endpoint.get_queued_bytes(Priority.BACKGROUND)

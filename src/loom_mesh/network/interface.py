@@ -55,12 +55,13 @@ class Priority(IntEnum):
     """Lower values leave first; messages of one priority leave in order, one after another."""
 
     LIVENESS = 0  # Cancels this node's eviction. On a slow uplink, relayed control messages can queue for epochs.
-    CONTROL = 1
-    GOSSIP = 2  # Operations, which no vote should wait for. Those for one peer share datagrams.
-    URGENT = 3
-    BULK = 4
-    PREFETCH = 5
-    BACKGROUND = 6
+    BROADCAST = 1  # A relay's copies. They leave together, before applying the block can delay the pacer's timer.
+    CONTROL = 2
+    GOSSIP = 3  # Operations, which no vote should wait for. Those for one peer share datagrams.
+    URGENT = 4
+    BULK = 5
+    PREFETCH = 6
+    BACKGROUND = 7
 
 
 class NetworkStatus(Struct, frozen=True):

@@ -1,7 +1,8 @@
 """The send queues and the token bucket that all of a node's datagrams pass through.
 
 A message whose peer is at its own rate limit lets the others pass. In any interval of `t` seconds the pacer emits at
-most `rate * (t + TIMER_SLACK_SECONDS)` bytes plus two datagrams or one packet train, link overhead included.
+most `rate * (t + TIMER_SLACK_SECONDS)` bytes plus two datagrams, link overhead included. The copies of a broadcast
+may raise that to four, and a packet train to its length.
 """
 
 import itertools
@@ -177,7 +178,8 @@ class Pacer:
         due_time = now if flow and flow.is_in_train else self._uplink.idle_time
         if message.priority <= Priority.CONTROL:
             # A vote does not wait here for the previous fragment's tokens; the fragments after it repay the debt.
-            due_time -= min((2 * limits.datagram_bytes - byte_count) / self._uplink.rate, _MAX_LEAD_SECONDS)
+            lead_bytes = (4 if message.priority == Priority.BROADCAST else 2) * limits.datagram_bytes
+            due_time -= min((lead_bytes - byte_count) / self._uplink.rate, _MAX_LEAD_SECONDS)
         if due_time > now + 1e-6:
             self._set_timer(due_time, now)
             return False

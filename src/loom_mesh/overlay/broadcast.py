@@ -21,6 +21,7 @@ from loom_mesh.chain.broadcast_trees import MIN_HEAVY_CHILD_COUNT, BroadcastTree
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import (
     FINGERPRINT_BYTES,
     Announcement,
@@ -64,6 +65,10 @@ def get_signed_content(message: Proposal | BlockTemplate) -> tuple[Topic, bytes]
     return Topic(Kind.PROPOSE, message.epoch, group=1), digest
 
 
+def _get_body_digest(message: Proposal | BlockTemplate) -> bytes:
+    return (message.block if isinstance(message, Proposal) else message).body_digest
+
+
 def create_announcement(message: BroadcastMessage) -> Announcement:
     """The fingerprint makes a node request the second proposal of a leader that equivocates."""
     if isinstance(message, Certificate):
@@ -97,17 +102,13 @@ class Broadcast:
         self._outbox, self._timers = outbox, Timers(outbox)
         self._local, self._trees, self._tree = local, trees, trees.trees[Stream.CONSENSUS]
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
-        self._sources, self._subscribers = (
-            Sources(outbox, local, trees, self._random),
-            Subscribers(local.node_id, trees),
-        )
+        self._sources = Sources(outbox, local, trees, self._random)
+        self._subscribers = Subscribers(local.node_id, trees)
         self._messages: dict[Announcement, _HeldMessage] = {}
         self._missing: dict[Announcement, _MissingMessage] = {}
         self._deliveries: deque[tuple[Announcement, int]] = deque(maxlen=MAX_OPEN_ANNOUNCEMENTS)
         self._origin_epoch = -math.inf  # Of the latest certificate that this node has created.
-        self._shortcuts: Sequence[
-            int
-        ] = ()  # Roots, or core nodes that reach them, to which proposals skip their climb.
+        self._shortcuts: Sequence[int] = ()  # Roots, or core nodes that reach them. A proposal skips its climb there.
         self._copy_seconds = 0.0  # For the latest certificate, at the planned rate.
         self.bodies = BodyTransfer(outbox, local, self.get_neighbors)
 
@@ -165,12 +166,9 @@ class Broadcast:
         upward = [] if is_from_above else self._list_upward_receivers(message, sender, neighbors)
         receivers = [node for node in dict.fromkeys([*upward, *neighbors.children]) if node not in holders]
         self._messages[announcement] = _HeldMessage(message, set(receivers).difference(upward))
-        self._send_message(receivers, message)
+        self._outbox.send_message(receivers, message, TrafficAccount.CONSENSUS, Priority.BROADCAST)
         if not isinstance(message, Certificate):
-            topic, digest = (
-                announcement.topic,
-                (message.block if isinstance(message, Proposal) else message).body_digest,
-            )
+            topic, digest = announcement.topic, _get_body_digest(message)
             self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
         is_descending = sender in neighbors.parents and node_id not in neighbors.roots
         # Holders among the subscribers get it too, since they replace a source that is silent.
