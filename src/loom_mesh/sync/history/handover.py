@@ -5,6 +5,8 @@ shrinks. They fetch what they lack. Each of them hands over in turn before it le
 
 The chain grows during the departure. Unless a quorum that holds those later epochs stays, the leaver then stops voting
 and hands them over in a final round.
+
+Epochs that a large part of the registry holds need no queries. The leaver checks that again once it is deregistered.
 """
 
 import functools
@@ -29,11 +31,14 @@ from loom_mesh.sync.history.custody_server import send_affordable_messages
 from loom_mesh.sync.history.inventory import EpochSet, Inventory, find_servable_epochs
 from loom_mesh.sync.history.ledger_replica import LedgerReplica
 from loom_mesh.sync.history.repair import LedgerView
+from loom_mesh.sync.history.scarcity import HANDOVER_VOTER_SHARE, find_scarce_epochs
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.server_roles import has_many_servers
 
 EXTRA_QUERY_COUNT = 4  # Per segment, so that a few slow peers cause no delay.
 SUCCESSORS_PER_HOLDER = 3  # At most this many nodes are asked to fetch a segment, for each holder that it needs.
 MAX_KNOWN_LEAVER_COUNT = 1024
+MAX_NEW_PEERS_PER_WINDOW = 8  # In a large mesh. Each needs a path, and a leaver still has its roles.
 RETRY_HOPS = 8
 SILENCE_HOPS = 32
 SILENCE_EPOCHS = 16  # For a peer that has reported before. A pause renews its traffic window within this time.
@@ -98,6 +103,8 @@ class Handover:
         self._earlier_leavers: dict[bytes, None] = {}  # They may have returned since.
         self._ranks: dict[tuple[bytes, int], float] = {}
         self._pending = EpochSet()  # Held by this node, and by too few others.
+        self._deferred = EpochSet()  # Held by this node, and by many voters that may yet leave.
+        self._window_index = self._new_peer_count = 0
         self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
         self._verification_count = self._holder_count = 0
         self._is_searching = self.is_started = False
@@ -196,9 +203,18 @@ class Handover:
 
     def _check_exit(self) -> None:
         is_done = self.wait_reason is None and self._departure_time is not None
-        if is_done and (self._needs_final_round() or self._list_dependent_leavers()) and self._select_candidates()[0]:
+        if is_done and self._has_remaining_duty() and self._select_candidates()[0]:
             self._set_wait_reason(CHECK_REASON)
             self._check_custody()
+
+    def _has_remaining_duty(self) -> bool:
+        return bool(self._needs_final_round() or self._list_dependent_leavers() or self._select_scarce(self._deferred))
+
+    def _select_scarce(self, epochs: EpochSet) -> EpochSet:
+        if not epochs or self._is_stalled():
+            return epochs
+        layout, accounts = self._replica.layout, self._list_staying_accounts()
+        return epochs & find_scarce_epochs(layout, self._ledger.state, accounts, HANDOVER_VOTER_SHARE)
 
     def _await_leavers(self, leavers: list[bytes]) -> None:
         """An exit sends no message, so only unanswered queries show it."""
@@ -268,6 +284,9 @@ class Handover:
             return
         self._holder_count, self._has_checked, timing = holder_count, True, self.local.timing
         reports = (self._successors[peer].held for peer in candidates)
+        epochs = self._pending | self._deferred
+        self._pending = self._select_scarce(epochs)
+        self._deferred = epochs - self._pending
         self._pending -= _find_common_epochs(reports, self._pending, holder_count)
         if self._pending:
             self._send_queries(candidates, holder_count)
@@ -338,15 +357,25 @@ class Handover:
                 if not self._is_silent(peer):
                     responsive_count += 1
                     possible_count += not (lacking and successor.has_answered)
-        peers = sorted(queried, key=lambda peer: self._successors[peer].next_query_time)
+        peers = self._limit_new_peers(sorted(queried, key=lambda peer: self._successors[peer].next_query_time))
         queries: dict[bytes, CustodyMessage] = {
             peer: CustodyQuery(True, *queried[peer].encode_ranges()) for peer in peers
         }
         for peer in send_affordable_messages(self._outbox, self._budget, queries):
             successor = self._successors[peer]
+            self._new_peer_count += not successor.has_ever_answered and not successor.attempt_count
             delay = timing.compute_backoff_seconds(RETRY_HOPS * timing.hop_seconds, successor.attempt_count)
             successor.unanswered_time, successor.next_query_time = min(successor.unanswered_time, now), now + delay
             successor.attempt_count += 1
+
+    def _limit_new_peers(self, peers: list[bytes]) -> list[bytes]:
+        if self._is_stalled() or not has_many_servers(self._ledger.state):
+            return peers
+        if self._window_index != self._budget.window_index:
+            self._window_index, self._new_peer_count = self._budget.window_index, 0
+        known = [peer for peer in peers if (item := self._successors[peer]).has_ever_answered or item.attempt_count]
+        count = max(0, MAX_NEW_PEERS_PER_WINDOW - self._new_peer_count)
+        return known + [peer for peer in peers if peer not in known][:count]
 
     def _verify_segment(self) -> None:
         """No peer can fetch what is corrupt here, so a long wait reads the pending segments in turn."""

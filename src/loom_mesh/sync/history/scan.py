@@ -18,13 +18,12 @@ from loom_mesh.sync.history.ledger_replica import (
     VerifiedBatch,
 )
 from loom_mesh.sync.history.replicas import Holder, compute_rank, is_delta_holder, is_entry_holder, is_replica
+from loom_mesh.sync.history.scarcity import REPAIR_VOTER_SHARE, find_scarce_epochs
 from loom_mesh.sync.streams import Stream
 
 MAX_STRIPE_EPOCHS = 32
 MAX_STRIPE_BYTES = 16 << 20
 MAX_WEIGHT_CHUNK_COUNT = 64  # In one step of a repair.
-MIN_VOTER_SHARE = 0.5  # Of the registry. If 15% are hostile, over a third are still honest holders.
-PRUNING_MARGIN_SEGMENTS = 4  # Extra holders fetch a segment's deltas this long before its voters may delete them.
 
 
 class Content(IntEnum):
@@ -118,19 +117,12 @@ def list_extra_deltas(layout: StorageLayout, state: ChainState, seed: bytes) -> 
 
 
 def select_scarce_holdings(layout: StorageLayout, state: ChainState, holdings: list[Holding]) -> list[Holding]:
-    """Return the extra `holdings` that too few of their voters still store. A finished run records no departures."""
-    if state.is_finished or not layout.has_extra_holders(len(state.registry)):
-        return holdings
-    # A founder that has never needed a recovery nonce has never lost its store.
-    accounts = map(state.accounts.__getitem__, state.registry)
-    epochs = sorted(item.presence_epoch if item.nonce or item.possession_proof else 0 for item in accounts)
-    voter_epoch = epochs[int(MIN_VOTER_SHARE * len(epochs))]
-    pruning_epoch = layout.find_retention_start(state.epoch + PRUNING_MARGIN_SEGMENTS * layout.segment_epochs)
-    last_delta_epoch = max(voter_epoch, pruning_epoch)
+    """Return the extra `holdings` that too few of their voters still store."""
+    scarce = find_scarce_epochs(layout, state, map(state.accounts.__getitem__, state.registry), REPAIR_VOTER_SHARE)
     return [
         holding
         for holding in holdings
-        if holding.epochs.start <= (last_delta_epoch if holding.content >= Content.DELTAS else voter_epoch)
+        if build_epoch_mask(holding.epochs) & (scarce.deltas if holding.content >= Content.DELTAS else scarce.entries)
     ]
 
 

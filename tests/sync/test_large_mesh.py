@@ -1,0 +1,122 @@
+"""The rules of a mesh with many servers and holders. Lower thresholds apply them to a few nodes here."""
+
+import pytest
+from msgspec.structs import replace
+
+from loom_mesh.chain.records import list_part_digests
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
+from loom_mesh.network.interface import Priority
+from loom_mesh.network.messages import CustodyQuery
+from loom_mesh.overlay.effects import Outbox, SendMessage
+from loom_mesh.storage import layout
+from loom_mesh.sync import server_roles
+from loom_mesh.sync.history import handover, replicas
+from loom_mesh.sync.history.inventory import EpochSet
+from loom_mesh.sync.history.scarcity import REPAIR_VOTER_SHARE, find_scarce_epochs
+from loom_mesh.sync.streams import Stream
+from tests.sync.test_handover import admit_newcomers, count_min_delta_holders, stop_hosts
+from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
+from tests.sync.test_old_epochs import OLD_EPOCHS, count_min_entry_holders
+
+
+@pytest.fixture(autouse=True)
+def lower_thresholds(monkeypatch):
+    monkeypatch.setattr(server_roles, "MAX_SOURCE_COUNT", 0)
+    monkeypatch.setattr(server_roles, "MIN_IDLE_PUBLIC_COUNT", 0)
+    monkeypatch.setattr(layout, "MAX_REPLICA_ONLY_NODE_COUNT", 0)
+
+
+@pytest.fixture
+def sent_messages(monkeypatch):
+    messages, emit = [], Outbox.emit
+
+    def record_effect(self, effect):
+        messages.extend([effect] if isinstance(effect, SendMessage) else [])
+        emit(self, effect)
+
+    monkeypatch.setattr(Outbox, "emit", record_effect)
+    return messages
+
+
+def test_newcomer_gets_old_data_only_in_idle_link_time(sent_messages):
+    simulation = start_mesh(24)
+    assert wait_for_registration(simulation, simulation.admit_host())
+    chunks = [item for item in sent_messages if isinstance(item.message, Chunk) and item.account is TrafficAccount.SYNC]
+    assert {item.priority for item in chunks if item.message.key.stream != Stream.DELTA} <= {
+        Priority.BULK,
+        Priority.BACKGROUND,
+    }
+    assert {item.priority for item in chunks if item.message.key.stream == Stream.SNAPSHOT} == {Priority.BACKGROUND}
+
+
+@pytest.mark.parametrize(("spare_bytes", "is_served"), [(0, True), (-20_000, False)])
+def test_quota_of_a_voter_ends_at_a_server_whose_usual_window_is_full(
+    monkeypatch, sent_messages, spare_bytes, is_served
+):
+    simulation = start_mesh(8)
+    server, voter = (host.process for host in simulation.hosts[:2])
+    monkeypatch.setattr(server.endpoint.budget, "count_spare_bytes", lambda: spare_bytes)
+    epoch = server.core.ledger.stored_epoch
+    key = ChunkKey(Stream.DELTA, epoch, list_part_digests(simulation.monitor.chain[epoch].entry.manifest)[0])
+    sent_messages.clear()
+    server.core.services.sync.handle_message(voter.endpoint.transport_key, ChunkRequest(key, ChunkAction.SEND), True)
+    assert any(isinstance(item.message, Chunk) for item in sent_messages) == is_served
+
+
+def test_newcomer_skips_entries_that_outweigh_a_state():
+    simulation = start_mesh(24, checkpoint_bytes=132_000)
+    layout = simulation.hosts[0].process.core.archive.layout
+    assert 26 * layout.delta_bytes < 0.6 * 132_000
+    assert wait_for_registration(simulation, joiner := simulation.admit_host())
+    assert list_event_epochs(simulation, joiner, "skipped")
+
+
+def test_epochs_are_scarce_once_half_of_the_registry_has_lost_or_missed_them():
+    archive = start_mesh(0).hosts[0].process.core.archive
+    state = replace(archive.rules.create_initial_state(), epoch=40)
+    founder = replace(state.accounts[0], presence_epoch=35)
+    restored, joined = replace(founder, presence_epoch=10, nonce=b"1"), replace(founder, possession_proof=b"1")
+
+    def find_epochs(*accounts, state=state):
+        return find_scarce_epochs(archive.layout, state, accounts, REPAIR_VOTER_SHARE)
+
+    assert find_epochs(founder, founder, restored, joined) == EpochSet.from_range(range(1))
+    assert find_epochs(founder, restored, joined, joined) == EpochSet.from_range(range(11))
+    assert find_epochs(founder) == EpochSet.from_range(range(41))
+    old_state = replace(state, epoch=100_000)
+    pruned = EpochSet.from_range(range(archive.layout.find_retention_start(old_state.epoch) + 32))
+    scarce = find_epochs(founder, founder, state=old_state)
+    assert scarce.entries == 1
+    assert scarce.deltas & pruned.deltas == pruned.deltas
+
+
+@pytest.mark.slow
+def test_extra_holder_repairs_old_epochs_only_once_their_voters_are_few(monkeypatch):
+    monkeypatch.setattr(replicas, "REPLICA_COUNT", 0)
+    monkeypatch.setattr(replicas, "_compute_extra_rank", lambda layout, seed, segment_start: 0)
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8)
+    assert wait_for_registration(simulation, joiner := simulation.admit_host())
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 16)
+    assert not has_delta(simulation, joiner, 1)
+    for _ in range(4):
+        assert wait_for_registration(simulation, simulation.admit_host())
+    assert simulation.run_until(lambda: has_delta(simulation, joiner, 1))
+
+
+def test_leaver_asks_no_peer_about_epochs_that_many_voters_hold(sent_messages):
+    simulation = start_mesh(12, node_count=7)
+    assert stop_hosts(simulation, simulation.hosts[:1])
+    assert not [item for item in sent_messages if isinstance(item.message, CustodyQuery)]
+    assert simulation.monitor.records.violations == []
+
+
+@pytest.mark.slow
+def test_voters_that_leave_together_hand_over_after_their_removal(monkeypatch):
+    monkeypatch.setattr(handover, "MAX_NEW_PEERS_PER_WINDOW", 2)
+    simulation = start_mesh(OLD_EPOCHS[-1] + 8, node_count=7)
+    newcomers = admit_newcomers(monkeypatch, simulation, count=4)
+    assert stop_hosts(simulation, simulation.hosts[:7])
+    assert count_min_entry_holders(newcomers) >= 3
+    assert count_min_delta_holders(simulation, newcomers) >= 3
+    assert simulation.monitor.records.violations == []
