@@ -11,10 +11,12 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.broadcast_trees import create_broadcast_trees
+from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import Aggregate, Block, BlockContent, Certificate, Kind, Presence, Topic
 from loom_mesh.chain.schedule import TrafficSchedule
 from loom_mesh.chain.signing import build_operation_message
@@ -27,6 +29,7 @@ from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.testbed.cluster.population import Population
 
 PRESENCE_COUNT = 5
+EVICTION_BUFFER = np.zeros(2**23)  # A node sleeps before each step, and other processes then replace its CPU caches.
 
 
 class Benchmark:
@@ -35,6 +38,7 @@ class Benchmark:
         self.state, self.milliseconds = self.rules.create_initial_state(), defaultdict(list)
 
     def measure_step(self, name, function, *arguments):
+        np.add(EVICTION_BUFFER, 1, out=EVICTION_BUFFER)
         start_time = time.thread_time()
         result = function(*arguments)
         self.milliseconds[name].append(1000 * (time.thread_time() - start_time))
@@ -60,6 +64,8 @@ class Benchmark:
         measure_step, rules, parent = self.measure_step, self.rules, self.state
         body = tuple(map(self.create_presence, self.random.sample(parent.registry, PRESENCE_COUNT)))
         rules.apply_bodies(parent, [body])  # Gossip has verified the signatures.
+        measure_step("pending state", rules.apply_bodies, parent, [body])
+        measure_step("editor", lambda: StateEditor(rules.genesis, rules.scheme, parent).apply_body(body))
         state_root = measure_step("state root", lambda: parent.state_root)
         digests = dict.fromkeys(("body_digest", "slices", "manifest_digest", "weights_root", "history_root"), b"")
         block = Block(

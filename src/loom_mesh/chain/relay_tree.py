@@ -4,6 +4,7 @@ Each node has a fixed position in [0, 1). The best node of an interval supplies 
 in a priority search tree. So the fan-out has an exact bound, and the best nodes have the largest subtrees.
 """
 
+import functools
 import math
 import random
 from collections.abc import Iterator
@@ -31,9 +32,17 @@ class TreeShape(NamedTuple):
 
 def _count_predecessors(groups: Integers) -> Integers:
     """Return for each element how many earlier ones are equal."""
-    order, counts = np.argsort(groups, kind="stable"), np.empty_like(groups)
-    counts[order] = np.arange(len(groups)) - np.searchsorted(groups[order], groups[order])
-    return counts
+    indices, counts, sizes = np.arange(len(groups)), np.empty_like(groups), np.bincount(groups)
+    order = np.argsort(groups * len(groups) + indices)  # A stable sort takes several times as long.
+    counts[order] = indices
+    return counts - (np.cumsum(sizes) - sizes)[groups]
+
+
+def _find_first_indices(groups: Integers) -> Integers:
+    """Return for each element the index of the first equal one."""
+    indices = np.full(groups.max() + 1, len(groups))
+    np.minimum.at(indices, groups, np.arange(len(groups)))
+    return indices[groups]
 
 
 class RelayTree:
@@ -44,7 +53,7 @@ class RelayTree:
 
         `classes`, `copy_times` and the attributes are indexed by node id. Times are in copies at the planned rate.
         """
-        self._classes, self._copy_times = classes, copy_times
+        self._relays, self._classes, self._copy_times = relays, classes, copy_times
         self._positions = np.arange(len(classes)) * shape.stride % 1
         self._parents = np.full(len(classes), NO_NODE)
         self._arrival_times = np.full(len(classes), math.inf)
@@ -52,10 +61,13 @@ class RelayTree:
         self.leaf_fan_outs = np.zeros(len(classes), np.int64)  # A relay takes leaves up to this many children.
         self.roots: list[int] = []
         self._attach_relays(relays, shape.shares)
-        for reachability in np.unique(classes[leaves]):
+        for reachability in np.flatnonzero(np.bincount(classes[leaves])):
             holders = relays[CONNECTABLE[reachability, classes[relays]]]
             self._attach_leaves(leaves[classes[leaves] == reachability], holders if len(holders) else relays)
-        self._arrival_order = relays[np.argsort(self._arrival_times[relays], kind="stable")]
+
+    @functools.cached_property
+    def _arrival_order(self) -> Integers:
+        return self._relays[np.argsort(self._arrival_times[self._relays], kind="stable")]
 
     def get_arrival_time(self, node_id: int | None) -> float:
         """It is infinite outside the tree."""
@@ -100,14 +112,16 @@ class RelayTree:
             slots = np.searchsorted(starts, offsets, side="right") - 1
             offsets = (offsets - starts[slots]) / shares[slots]
             is_direct = np.bincount(parents + 1)[parents + 1] <= len(shares)
-            intervals = np.where(is_direct, -1 - nodes, (parents + 1) * len(shares) + slots)
-            _, firsts, inverse, sizes = np.unique(intervals, return_index=True, return_inverse=True, return_counts=True)
-            heads = firsts[np.lexsort((firsts, -sizes))]
+            firsts = np.where(
+                is_direct, np.arange(len(nodes)), _find_first_indices((parents + 1) * len(shares) + slots)
+            )
+            heads = np.flatnonzero(sizes := np.bincount(firsts))
+            heads = heads[np.argsort(heads - sizes[heads] * len(nodes))]
             if self.roots:
                 self._add_edges(parents[heads], nodes[heads])
             else:
                 self.roots, self._arrival_times[nodes[heads]] = nodes[heads].tolist(), 0
-            parents, shares = nodes[firsts][inverse], np.array(child_shares)
+            parents, shares = nodes[firsts], np.array(child_shares)
             is_left = parents != nodes
             nodes, offsets, parents = nodes[is_left], offsets[is_left], parents[is_left]
 
