@@ -11,6 +11,7 @@ from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStart
 from loom_mesh.membership.leaver import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
+from loom_mesh.node.precomputation import Precomputation
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.node.trainer import TaskFinished
@@ -27,7 +28,7 @@ class Pipeline:
         self._services, self._signing, self._finalizer, self._late_credit = services, signing, finalizer, late_credit
         self._exchange, self._membership, self._timers = services.exchange, services.membership, Timers(services.outbox)
         self._due_epochs: set[int] = set()  # This node leads them, and their sketches have started to travel.
-        effects = services.effects
+        self._precomputation, effects = Precomputation(services.outbox), services.effects
         effects.subscribe(TaskFinished, self._submit_result)
         effects.subscribe(TaskAttested, self._record_attestation)
         effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
@@ -104,6 +105,7 @@ class Pipeline:
             content = BlockContent(assembled.block, assembled.body, assembled.manifest)
             state = services.local.rules.apply_block(services.tip.state, content)
             services.trainer.add_tentative_tip(Tip(state, assembled.checkpoint))
+            self._precomputation.prepare_state(services.local, state)
 
     def _publish_template(self, epoch: int) -> None:
         """The beacon value stays secret until the parent is locked, so that it informs no earlier leader."""
