@@ -212,6 +212,27 @@ def test_commit_votes_that_a_timeout_certificate_overtakes_still_finalize(mesh, 
     assert (mesh.get_finalized_hash() == hash_block(block)) == (vote_count == QUORUM)
 
 
+def test_commit_vote_for_the_lock_is_repeated_after_a_vote_in_the_next_round(mesh):
+    block = mesh.create_block(0)
+    mesh.deliver_messages(mesh.create_proposal(0, block), mesh.create_certificate(Kind.PREPARE, 0, block))
+    mesh.deliver_messages(mesh.create_certificate(Kind.TIMEOUT, VIEWS_PER_ROUND - 1))
+    assert mesh.has_voted(Kind.PREPARE, VIEWS_PER_ROUND, block)
+    mesh.votes.clear()
+    mesh.scheduler.advance_time(30)
+    assert mesh.has_voted(Kind.COMMIT, 0, block)
+
+
+def test_template_that_is_missing_after_the_whole_delta_ends_its_view_sooner_than_a_missing_part():
+    def measure_view_seconds(held_share):
+        mesh = ScriptedMesh()
+        pacemaker, start_time = mesh.host.process.core.consensus.instance.pacemaker, mesh.scheduler.now
+        pacemaker.held_share = held_share
+        mesh.wait_for_view(1)
+        return mesh.scheduler.now - start_time
+
+    assert measure_view_seconds(1) < measure_view_seconds(0.5)
+
+
 def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
     block = mesh.create_block(0)
     mesh.host.disk.is_full = True

@@ -294,3 +294,24 @@ def test_signatures_that_arrive_over_a_whole_epoch_cause_few_reports(create_mesh
     reports = [item for item in mesh.network.sent_messages if isinstance(item[2], Contribution) and item[2].level]
     counts = Counter((sender, receiver) for sender, receiver, item in reports if not item.needs_acknowledgement)
     assert max(counts.values()) <= max_count
+
+
+def test_late_heartbeat_climbs_through_one_aggregator_per_level(create_mesh):
+    mesh = create_mesh(400, topic=HEARTBEAT_TOPIC)
+    late_voter = next(node for node in mesh.nodes if node not in mesh.vote_tree.roles)
+    mesh.cast_votes([node for node in mesh.nodes if node != late_voter], 6)
+    mesh.network.sent_messages.clear()
+    mesh.cast_votes([late_voter], 6)
+    assert len({sender for sender, _ in mesh.list_edges()}) == mesh.vote_tree.root.level
+    assert mesh.aggregations[mesh.roots[0]].count_votes() == len(mesh.nodes)
+
+
+def test_voters_of_a_large_mesh_open_no_path_early_in_a_failing_phase(create_mesh):
+    mesh = create_mesh(1000)
+    cell = mesh.vote_tree.cells[501]
+    mesh.network.silent_nodes = set(cell.aggregators)
+    mesh.cast_votes(mesh.nodes[::2], 20)
+    votes = [(*nodes, item) for *nodes, item in mesh.network.sent_messages if isinstance(item, Contribution)]
+    assert {(sender, receiver) for sender, receiver, item in votes if not item.level} <= mesh.list_tree_edges()
+    mesh.network.scheduler.advance_time(20)
+    assert any(sender in cell.voters and receiver in mesh.relays for sender, receiver in mesh.list_edges())
