@@ -45,7 +45,13 @@ mesh most delays affect everybody, and a lost cell is under 1% of the votes. So 
 timeout certificate, its voters fail over only to the other set, escalate after six overdue times instead of 2.5, and first ask their own aggregators for lost messages.
 Meshes of up to about 300 nodes have no such ranges besides those of symmetric NATs.
 
-@STOP@
+Liveness held with 20% of 500 nodes stopped at once. Epochs without tasks, which take 7 s, stayed in view 0 unless their leader had stopped (S):
+
+| Attackers, a tenth | First epoch, s | The next three |
+|---|---|---|
+| Those of the benchmark; two seeds | 13; 11 | 8 to 16 |
+| Public; they hoard roles, acknowledge and drop | 27 | 14 to 18 |
+| The same behind NAT, with false fast uplinks | 45 | 25 to 28, and 14 to 16 before the stop |
 
 ## A bare quorum
 

@@ -20,14 +20,16 @@ milestones in turns: the copies that existed for robustness now also give resolu
 
 | M | Latency, s: before, after | Busiest node, kB |
 |---|---|---|
-| Votes with a standard deviation of 1 s | @A@ |
-| 2.5 s, as when they follow the delta | @B@ |
-| 20% stopped, first epoch | @C@ |
+| Votes with a standard deviation of 1 s | 2.89, 1.72 | 9.1, 6.9 |
+| 2.5 s, as when they follow the delta | 4.23, 2.10 | 13.9, 7.0 |
+| 20% stopped, first epoch | 10.6, 5.7 | 18.4, 8.4 |
 
 | S | Way up, prepare + commit, s | Way down | Note |
 |---|---|---|---|
 | 1,500 nodes, before | 2.0 + 2.1 | 2.0 + 2.4 | |
 | 1,100 nodes, after | 1.4 + 1.2 | 1.2 + 1.3 | With the [new broadcast](broadcast-trees.md) |
+
+With 4,000 real processes, the way up took 1.3 to 1.8 s per phase while the windows were light, and 2.2 s once a tenth of them were full (R, before the last step below).
 
 ## Each step (M, 1 s)
 
@@ -42,7 +44,8 @@ milestones in turns: the copies that existed for robustness now also give resolu
 | The fourth row with 6, 9 and 9 | 1.54 | 13.3 | Rejected |
 | The fourth row with 24, 30 and 30 | 1.72 | 39.6 | Slower: the reports queue behind each other |
 | The final choice of nodes, six milestones | 1.56 | 10.3 | |
-| **At most 32 milestones per parent** | 1.90 | 6.9 | Taken: the cap outranks 0.3 s |
+| At most 32 milestones per parent | 1.90 | 6.9 | Taken: the cap outranks 0.3 s |
+| **One early milestone, and the others near the share** | 1.72 | 6.9 | Taken: a range's first report adds ten times as many signers as a later one |
 
 Wrong guess: that the levels and their uplinks were the cost. The fastest uplinks everywhere gain 0.4 s, and the schedule 0.9 s.
 
@@ -79,4 +82,4 @@ Every code that is small needs nearly all votes, and the last of them cost as mu
 
 ## What remains
 
-Of 1.9 s (M), 0.5 s are transmission and propagation, 0.55 s bulk datagrams (C), and the rest the distance between milestones. Finer ones cost the upper aggregators 3 kB per 0.3 s.
+Of 1.7 s (M), 0.5 s are transmission and propagation, 0.55 s bulk datagrams (C), and the rest the distance between milestones. Finer ones cost the upper aggregators 3 kB per 0.3 s.

@@ -111,7 +111,7 @@ class Aggregation:
         self._vote_time = self._outbox.time()
         self._start_retries(sender, cell, is_vote=True)
         self._send_latest(sender)
-        self._start_report_retries()
+        self._schedule_report_retries()
 
     def handle_acknowledgement(self, node_id: int, message: Acknowledgement) -> bool:
         """Return whether `node_id` was unreachable before."""
@@ -218,10 +218,10 @@ class Aggregation:
     def _handle_improvement(self, vote_range: VoteRange, digest: bytes) -> None:
         pool = self._pools[vote_range][digest]
         if vote_range.parent:
-            if self.has_voted or pool.signer_count >= MIN_RETRIED_SHARE * len(vote_range.voters):
+            if pool.signer_count >= MIN_RETRIED_SHARE * len(vote_range.voters):
                 self._start_report_retries()
-            else:  # A few early voters must not make every aggregator repeat its report to all others.
-                self._timers.schedule("retries", self._local.timing.epoch_seconds, self._start_report_retries)
+            else:
+                self._schedule_report_retries()
             has_all_children = len(pool.children) == len(vote_range.children)
             progress = RangeProgress(pool.signer_count, has_all_children, max(0, self._outbox.time() - self._vote_time))
             if (delay := self._get_schedule(vote_range).compute_delay(progress)) < math.inf:
@@ -290,6 +290,12 @@ class Aggregation:
         if self._has_retries:
             delay = self._overdue_seconds + FAILOVER_SPREAD_SHARE * self._spread_seconds
             sender.await_acknowledgements(delay, REPLY_HOPS * self._local.timing.hop_seconds)
+
+    def _schedule_report_retries(self) -> None:
+        """A few early voters, even with this node, must not make every aggregator repeat its report to all others."""
+        if self._pools and self._has_retries:
+            delay = self._spread_seconds / 2 if self.has_voted else self._local.timing.epoch_seconds
+            self._timers.schedule("retries", delay, self._start_report_retries)
 
     def _start_report_retries(self) -> None:
         for vote_range in self._pools if self._has_retries else ():

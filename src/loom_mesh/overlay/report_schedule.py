@@ -12,8 +12,8 @@ from typing import NamedTuple
 from loom_mesh.chain.vote_tree import VoteRange
 from loom_mesh.network.backoff import Backoff
 
-MILESTONE_SIGMAS = 2.75  # The milestones are the centers of equal intervals within this distance of the share.
-SHARE_MARGIN = 0.02  # Of a range. It makes up for the ranges whose reports are lost.
+FIRST_SIGMAS, LAST_SIGMAS = -2.75, 2.25  # From the share to the first and the last milestone, in standard deviations.
+MILESTONE_EXPONENT = 0.6  # The first report adds the most signers, so it is early. The others lie near the share.
 DEBOUNCE_BACKOFF = Backoff()
 # In overdue times. After the last milestone, the certificate usually arrives before the timer expires.
 DEBOUNCE_DELAY, SURPLUS_DEBOUNCE_DELAY, MAX_DEBOUNCE_DELAY = 1 / 3, 3 / 4, 3
@@ -30,9 +30,9 @@ class RangeProgress(NamedTuple):
 
 def list_milestones(expected_count: int, quorum_share: float, milestone_count: int) -> list[int]:
     """Return ascending signer counts of a range in which `expected_count` voters are expected."""
-    radius = MILESTONE_SIGMAS * math.sqrt(quorum_share * (1 - quorum_share) * expected_count)
-    first = (quorum_share + SHARE_MARGIN) * expected_count - radius
-    counts = (first + (2 * index + 1) * radius / milestone_count for index in range(milestone_count))
+    share, sigma = quorum_share * expected_count, math.sqrt(quorum_share * (1 - quorum_share) * expected_count)
+    steps = ((index / (milestone_count - 1)) ** MILESTONE_EXPONENT for index in range(milestone_count))
+    counts = (share + sigma * (FIRST_SIGMAS + (LAST_SIGMAS - FIRST_SIGMAS) * step) for step in steps)
     return [max(1, min(round(count), expected_count)) for count in counts]
 
 
