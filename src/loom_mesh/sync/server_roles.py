@@ -4,7 +4,7 @@ from collections.abc import Set
 
 from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.vote_tree import get_aggregators
+from loom_mesh.chain.vote_tree import create_vote_tree
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
 
@@ -23,9 +23,11 @@ def count_relayed_operation_bytes(local: LocalState) -> int:
 
 
 def find_busy_nodes(state: ChainState, planned_bytes_per_second: float) -> Set[int]:
-    """Return the nodes whose roles need their bytes if a view fails, unless the mesh has too few other servers."""
+    """Return the vote aggregators that serve only voters, since failed views need their bytes."""
     public_nodes = state.roster.public_nodes
     if len(public_nodes) <= MIN_IDLE_PUBLIC_COUNT:
         return frozenset()
-    nodes = get_aggregators(state, planned_bytes_per_second)
+    tree = create_vote_tree(state, state.registry, planned_bytes_per_second)
+    levels = tree.levels[2:] if has_many_servers(state) else tree.levels  # Cells have a quarter of the spare bytes.
+    nodes = {node for level in levels for item in level for node in item.aggregators}
     return nodes if len(set(public_nodes).difference(nodes)) >= MIN_IDLE_PUBLIC_COUNT else frozenset()

@@ -15,6 +15,7 @@ MAX_SCARCE_CLAIMANT_COUNT = 2
 MAX_SILENT_SOURCE_COUNT = 16
 MAX_APPLICANT_COUNT = 32
 MAX_NEIGHBOR_COUNT = 12
+MAX_LEAF_SOURCE_COUNT = 64  # Nodes that cannot punch holes relay nothing, and only a public node can use them.
 NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
 
 
@@ -88,9 +89,13 @@ class SourceSelector:
         self._version, self._public_keys, self._other_keys, self._unconnectable_keys = version, [], [], []
         busy_nodes = find_busy_nodes(state, self._planned_bytes_per_second)
         node_ids = sorted(shuffle_nodes(state.registry, "sources", self._own_key), key=busy_nodes.__contains__)
+        leaf_keys = []
         for node_id in sorted(node_ids, key=state.missed_heartbeats.__contains__):
             key, other = state.accounts[node_id].identity.transport_key, state.accounts[node_id].profile.reachability
             if key != self._own_key and can_connect(reachability, other):
                 (self._public_keys if is_public(other) else self._other_keys).append(key)
+                leaf_keys += [] if can_connect(other, other) else [key]
             elif key != self._own_key:
                 self._unconnectable_keys.append(key)
+        if has_many_servers(state):
+            self._other_keys = list(dict.fromkeys(leaf_keys[:MAX_LEAF_SOURCE_COUNT] + self._other_keys))

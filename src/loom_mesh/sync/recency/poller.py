@@ -31,6 +31,7 @@ from loom_mesh.sync.recency.tip_evidence import (
     count_needed_witnesses,
     get_lifetime_seconds,
 )
+from loom_mesh.sync.server_roles import has_many_servers
 
 CONFIRMATION_COUNT = 3
 # After a pause or a partition, the three fastest replies may all be lies, so it takes a third of the registry.
@@ -109,6 +110,7 @@ class Poller:
         self.neighbors: list[Peer] = []  # Their paths are open, so the first rounds spare the public nodes.
         self.is_retrying_round = False  # A quorum has recently signed a timeout, so the mesh is not in a pause.
         self.has_failed_view = False  # The peers' observations of the tip have then expired too.
+        self.is_overdue = False  # The epoch is slow, so all nodes poll at once.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._planned_seconds = TimingEstimator(local.plan).estimate_timing().min_epoch_seconds
@@ -462,7 +464,7 @@ class Poller:
         elif max(ledger.reported_epoch, ledger.state.epoch) > state.epoch:
             poll_count = 1
         elif not ledger.is_caught_up or (
-            self._needs_observation() and (self._round_count < MAX_ROUND_COUNT or not state.epoch)
+            self._needs_observation() and (self._round_count < self._get_max_round_count() or not state.epoch)
         ):
             poll_count = max(1, *self._count_needed_peers())
             is_crowded = not state.epoch and len(state.registry) > MAX_UNCROWDED_FOUNDER_COUNT
@@ -479,6 +481,9 @@ class Poller:
         if poll_count:
             self._poll_peers(poll_count)
 
+    def _get_max_round_count(self) -> int:
+        return 1 if self.is_overdue and has_many_servers(self._local.state) else MAX_ROUND_COUNT
+
     def _poll_peers(self, count: int) -> None:
         """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
         confirmed = set(filter(self._has_confirmed, self._confirmations))
@@ -486,9 +491,9 @@ class Poller:
         peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
         if self._ledger.is_caught_up and self._local.state.epoch:
             neighbors = self._random.sample(self.neighbors, len(self.neighbors))
-            peers = [
-                *dict.fromkeys(neighbors + peers if count > 1 and self._round_count < NEIGHBOR_ROUND_COUNT else peers)
-            ]
+            if self._round_count < NEIGHBOR_ROUND_COUNT and (count > 1 or has_many_servers(self._local.state)):
+                peers = neighbors + peers
+            peers = list(dict.fromkeys(peers))
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
         self._track_ledger_progress()
         self._unconfirmed_round_count += 1
