@@ -182,7 +182,10 @@ class Channel:
         """A reserve merges until the era ends, once absent members need it or a block has lacked its group's merge."""
         state, era = self.local.state, assignment.era
         merges = (merge for merge, group in enumerate(assignment.mergers) if self.node_id in era.groups[group])
-        has_failed = state.assignments[0].era == era and not state.merger_miss_counts.keys().isdisjoint(merges)
+        min_count = 1 if state.recent and any(state.recent[-1].commitments) else 2  # Failed views also empty a block.
+        has_failed = state.assignments[0].era == era and any(
+            state.merger_miss_counts.get(merge, 0) >= min_count for merge in merges
+        )
         if has_failed or not schedule.is_reserve(self.node_id, self._is_absent):
             self._merging_era_epoch = era.start_epoch
         return self._merging_era_epoch == era.start_epoch
