@@ -1,4 +1,4 @@
-"""Runs the exchange of a scenario alone, and prints when each stage ends. It costs a tenth of a whole simulation.
+"""Runs the exchange of a scenario alone, and prints when each stage ends. It costs a sixth of a whole simulation.
 
 python -m benchmarks.exchange_latency scenarios/benchmark-4000.toml --phase-seconds 6 --set mesh.task_seconds=15
 
@@ -307,8 +307,8 @@ class ExchangeModel:
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario")
-    parser.add_argument("--epochs", type=int, default=16)
-    parser.add_argument("--first-epoch", type=int, default=11, help="earlier epochs are the warm-up")
+    parser.add_argument("--epochs", type=int, default=18)
+    parser.add_argument("--first-epoch", type=int, default=13, help="earlier epochs are the warm-up")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--node-count", type=int)
     parser.add_argument("--phase-seconds", type=float, default=6, help="the duration of each of the two vote phases")

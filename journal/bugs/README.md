@@ -94,8 +94,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A changed floating-point mode went unnoticed](float-mode.md)
 - [Mergers behind symmetric NAT lacked inputs](isolated-mergers.md)
 - [A much larger task stopped training](larger-task-stops-training.md)
-- [A slice can keep lacking one group](slice-keeps-lacking-a-group.md)
-- [Tasks of a few seconds stay too small](short-tasks-stay-small.md)
+- [A slice kept lacking one group](slice-keeps-lacking-a-group.md)
+- [Tasks of a few seconds stayed too small](short-tasks-stay-small.md)
 - [A paused merger exceeds the cap](paused-node-receives-pushes.md)
 - [Two merges of one group raised a false alarm](merge-inputs-share-a-key.md)
 - [A partly merged update had no commitment](missing-commitments.md)

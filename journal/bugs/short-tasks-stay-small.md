@@ -1,9 +1,12 @@
-# Tasks of a few seconds stay too small
+# Tasks of a few seconds stayed too small
 
-**Symptom.** With equal machines, epochs of 3.4 s and a first guess of 0.7 s, a group trains 764 of 1,000 tokens/s after 55 epochs (simulated). The
-test expects 850. Without the bound on declarations in [exchange-overlap.md](../exchange-overlap.md), it trains 802.
+**Symptom.** With equal machines, epochs of 3.4 s and a first guess of 0.7 s, a group trained 764 of 1,000 tokens/s after 55 epochs (simulated). The
+test expects 850. Without the bound on declarations in [exchange-overlap.md](../exchange-overlap.md), it trained 802.
 
-**Likely cause.** In an earlier failure of this test, the delay of the attestation alone counted as lateness. Each report shrinks the task by 8%, which
-takes 40 epochs to undo. This run was not traced.
+**Cause.** The delay of the attestation alone counted as lateness. Each report shrinks the task by 8%, which takes 40 epochs to undo.
 
-**Test.** `test_tasks_fill_the_epochs_without_lengthening_them[0.7]` in `tests/testbed/simulator/test_timeline.py` is an expected failure.
+**Fix.** The measurement leaves out four hops for the attestation. The same run then has no lateness. It passes narrowly, because the duration
+needs 35 of its 55 blocks to grow from the first guess.
+
+**Tests.** `test_tasks_fill_the_epochs_without_lengthening_them[0.7]` in `tests/testbed/simulator/test_timeline.py`, and
+`test_delay_of_the_attestation_is_no_lateness_of_a_short_task` in `tests/membership/test_task_meter.py`.
