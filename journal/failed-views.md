@@ -19,7 +19,8 @@ Only a late third leader saved the view. Whenever a proposal reaches nodes betwe
 | View 1 was as short as view 0, although two leaders' timers differ and its body has not travelled | One more phase |
 | The spread was measured as 3 s, its floor, while the first voter was 9 s early | At least 1.5 phases, which grow with the mesh |
 | A node with the template but not all parts left view 0 long before those that had voted | It waits as long as they do |
-| A template that is late by less than a phase gets a quorum, and then its voters follow the next proposal | After such a vote, the open view waits 1.5 phases. Both messages take the same tree, so most nodes see them in the same order |
+| A template that is late by less than a phase gets a quorum, and then its voters follow the next proposal | After any vote, later views wait 1.5 phases. Both messages take the same tree, so most nodes see them in the same order |
+| A leader's second block ended its view at once, while the first one got a quorum. One of 127 epochs of 64 nodes thus locked and reached view 2 (S) | The same wait. At first it had exempted such views |
 | A slow commit phase made the next leader propose the lock again, for two more phases of bytes | Twelve phases instead of five, unless a later view has a proposal. Without one, no honest node has left the lock's view |
 | Faster phases shortened every timer | A view with a block lasts 4.5 phases instead of 3.5 |
 

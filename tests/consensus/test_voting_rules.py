@@ -303,6 +303,18 @@ def test_vote_for_a_late_block_awaits_its_lock_before_the_open_view_gets_one(mes
     assert (mesh.has_voted(Kind.COMMIT, 0, late), mesh.has_voted(Kind.PREPARE, 1, new)) == (is_locked, not is_locked)
 
 
+@pytest.mark.parametrize("is_locked", [True, False])
+def test_vote_for_one_of_two_blocks_awaits_its_lock_before_the_next_view_gets_one(mesh, is_locked):
+    first, new = mesh.create_block(0), mesh.create_block(1)
+    for view, block in [(0, first), (0, replace(first, weights_root=bytes(32))), (1, new)]:
+        mesh.deliver_message(mesh.peers[0], mesh.create_proposal(view, block))
+        mesh.scheduler.advance_time(0.1)
+    assert mesh.host.process.core.get_status().view == 1 and mesh.has_voted(Kind.PREPARE, 0, first)
+    mesh.deliver_messages(*[mesh.create_certificate(Kind.PREPARE, 0, first)] * is_locked)
+    mesh.wait_for_view(2)
+    assert (mesh.has_voted(Kind.COMMIT, 0, first), mesh.has_voted(Kind.PREPARE, 1, new)) == (is_locked, not is_locked)
+
+
 def test_lock_keeps_its_view_twice_as_long_while_no_later_view_has_a_proposal():
     def measure_view_seconds(has_later_proposal):
         mesh = ScriptedMesh()

@@ -17,7 +17,7 @@ from loom_mesh.overlay.timers import Timers
 
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
-PREPARE_PHASES, LATER_PROPOSAL_PHASES, LATE_BLOCK_PHASES = 4.5, 2, 1.5
+PREPARE_PHASES, LATER_PROPOSAL_PHASES, MIN_VOTE_PHASES = 4.5, 2, 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 5
 
@@ -50,16 +50,24 @@ class Pacemaker:
         self._timers.close()
 
     def find_active_view(self) -> int | None:
-        return self._proposals.find_active_view(self._voter.log, self.view - self.is_finishing_previous_view())
+        log = self._voter.log
+        return self._proposals.find_active_view(log, log.view if self.is_awaiting_lock() else self.view)
 
-    def is_finishing_previous_view(self) -> bool:
-        return self._timers.is_scheduled("previous view") and self.view - 1 not in self._proposals.rejected_views
+    def is_awaiting_lock(self) -> bool:
+        """Return whether this node has just voted in an earlier view than the open one."""
+        log = self._voter.log
+        return self._timers.is_scheduled("lock") and log.view == log.prepared_view < self.view
 
-    def record_prepare_vote(self, view: int, on_finished: Callable[[], None]) -> None:
-        """A late block may still get a quorum, whose commit a vote in the open view would prevent."""
-        if view == self.view - 1 and self.view < VIEWS_PER_ROUND:
-            seconds = self.get_timeout_factor() * self.local.timing.spread_seconds / 2
-            self._timers.schedule("previous view", seconds + LATE_BLOCK_PHASES * self._get_phase_seconds(), on_finished)
+    def record_prepare_vote(self, on_lock_overdue: Callable[[], None]) -> None:
+        """A late block, or one of two, may still get a quorum. A vote in the next view would prevent its commit."""
+
+        def handle_expiry() -> None:
+            if self._voter.log.prepared_view < self.view:
+                on_lock_overdue()
+
+        self._timers.cancel("lock")
+        if self.view < VIEWS_PER_ROUND:
+            self._timers.schedule("lock", MIN_VOTE_PHASES * self._get_phase_seconds(), handle_expiry)
 
     def get_timeout_factor(self) -> float:
         return TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
@@ -84,7 +92,6 @@ class Pacemaker:
 
     def open_view(self, view: int) -> None:
         self._view_time = self._outbox.time()
-        self._timers.cancel("previous view")
         if view != self.view and not self._timers.is_closed:
             self.view = view
             self._outbox.emit(ViewEntered(view))
