@@ -21,6 +21,8 @@ Only a late third leader saved the view. Whenever a proposal reaches nodes betwe
 | A node with the template but not all parts left view 0 long before those that had voted | It waits as long as they do |
 | A template that is late by less than a phase gets a quorum, and then its voters follow the next proposal | After any vote, later views wait 1.5 phases. Both messages take the same tree, so most nodes see them in the same order |
 | A leader's second block ended its view at once, while the first one got a quorum. One of 127 epochs of 64 nodes thus locked and reached view 2 (S) | The same wait. At first it had exempted such views |
+| The next leader signed its template only with its own commit vote, so one that had the lock but not the delta was seconds late | It signs when either certificate arrives. The lock was always the condition |
+| A template that was signed during the sync of its parent block was never sent | It waits for the new tip |
 | A slow commit phase made the next leader propose the lock again, for two more phases of bytes | Twelve phases instead of five, unless a later view has a proposal. Without one, no honest node has left the lock's view |
 | Faster phases shortened every timer | A view with a block lasts 4.5 phases instead of 3.5 |
 

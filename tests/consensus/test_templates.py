@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.consensus.effects import BlockEffect
+from loom_mesh.exchange.epoch_exchange import BodyDue
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.overlay.broadcast import get_signed_content
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -58,3 +59,20 @@ def test_leader_that_restarts_signs_no_second_template(simulation, leader):
     core.consensus.instance.voter.may_sign = True
     core.consensus.instance.sign_template(4, bytes(32), templates.append)
     assert list(core.outbox.take_effects()) == templates == []
+
+
+def test_template_that_is_due_during_the_sync_of_its_parent_is_sent(simulation, leader, monkeypatch):
+    core, append_entry = leader.process.core, leader.process.core.ledger.append_entry
+    pipeline, publish_template = core._lifecycle._pipeline, core._lifecycle._pipeline._publish_template
+    monkeypatch.setattr(
+        pipeline, "_publish_template", lambda epoch: core.ledger.state.epoch < 3 or publish_template(epoch)
+    )
+
+    def append_entry_and_publish(entry):
+        append_entry(entry)
+        core.outbox.call_later(0, lambda: pipeline._handle_body_due(BodyDue(4)))
+
+    monkeypatch.setattr(core.ledger, "append_entry", append_entry_and_publish)
+    assert simulation.run_until(lambda: core.tip.state.epoch == 3)
+    simulation.advance_time(0.1)
+    assert core.consensus._templates.get(4)

@@ -74,6 +74,13 @@ class ViewEntered(Effect):
 
 
 @dataclass(frozen=True)
+class BlockLocked(Effect):
+    """A block of `epoch` has a prepare or a commit certificate. This node may still lack its data."""
+
+    epoch: int
+
+
+@dataclass(frozen=True)
 class BlockCommitted(Effect):
     certificate: Certificate
     is_live: bool  # False if the certificate arrived before this node had finalized its parent.

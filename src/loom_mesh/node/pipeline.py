@@ -6,7 +6,7 @@ import statistics
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import BlockContent
 from loom_mesh.chain.transition import hash_body
-from loom_mesh.consensus.effects import SubmitOperation, ViewEntered, WriteVoteLog
+from loom_mesh.consensus.effects import BlockLocked, SubmitOperation, ViewEntered, WriteVoteLog
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStarted, TaskAttested
 from loom_mesh.membership.leaver import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
@@ -33,6 +33,7 @@ class Pipeline:
         effects.subscribe(TaskAttested, self._record_attestation)
         effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
         effects.subscribe(BodyDue, self._handle_body_due)
+        effects.subscribe(BlockLocked, lambda effect: self._publish_template(effect.epoch + 1))
         effects.subscribe(BodyCompleted, self._handle_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
         effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
@@ -111,6 +112,8 @@ class Pipeline:
         """The beacon value stays secret until the parent is locked, so that it informs no earlier leader."""
         consensus = self._services.consensus
         instance = consensus.instance
-        is_due = instance and instance.log.epoch <= epoch <= instance.log.epoch + bool(instance.log.lock)
+        is_due = instance and instance.log.epoch <= epoch <= instance.log.epoch + instance.is_locked()
+        # While the tip's successor is being synced, the next instance would open before the signature may leave.
+        is_due = is_due and self._services.ledger.state.epoch == self._services.tip.state.epoch
         if instance and is_due and epoch in self._due_epochs and instance.voter.may_sign_template(epoch):
             consensus.publish_template(epoch, hash_body(self._membership.provide_body(epoch, 0)))
