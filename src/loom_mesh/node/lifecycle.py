@@ -18,7 +18,7 @@ from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.catch_up.ledger import LedgerAdvanced
 from loom_mesh.sync.catch_up.weights import SnapshotLoaded
 from loom_mesh.sync.history.handover import HandoverChanged, VotingEnded
-from loom_mesh.sync.recency.poller import TipConfirmed
+from loom_mesh.sync.recency.effects import TipConfirmed
 
 MAX_TICK_SECONDS = 20
 

@@ -6,7 +6,7 @@ from loom_mesh.node.registrar import Registrar
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.sync.catch_up.state_sync import CompareCertificate
-from loom_mesh.sync.recency.poller import EpochClaimed, IntroductionDue
+from loom_mesh.sync.recency.effects import EpochClaimed, IntroductionDue
 
 
 def subscribe_recency_effects(services: Services, signing: SigningGuard, registrar: Registrar) -> None:

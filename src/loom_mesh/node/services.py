@@ -32,8 +32,9 @@ from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.catch_up.admission import TicketExchange
 from loom_mesh.sync.peers import MAX_RESPONSIVE_PEERS
+from loom_mesh.sync.recency.effects import PeerEstimatesReceived
 from loom_mesh.sync.recency.fork_detector import ForkDetector
-from loom_mesh.sync.recency.poller import PeerEstimatesReceived, Poller
+from loom_mesh.sync.recency.poller import Poller
 from loom_mesh.sync.recency.skip_comparison import SkipComparison
 from loom_mesh.sync.service import SyncService
 

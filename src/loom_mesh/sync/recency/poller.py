@@ -6,25 +6,24 @@ A registered node polls only while it is behind, while finalization is overdue, 
 import functools
 import math
 import random
-import statistics
-from collections import Counter, deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 
-from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Topic
-from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
-from loom_mesh.overlay.effects import Effect, Outbox
+from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, TimingEstimator
 from loom_mesh.sync.catch_up.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
-from loom_mesh.sync.peers import SILENT_POLL_COUNT, PeerSelector, insert_bounded
+from loom_mesh.sync.peers import SILENT_POLL_COUNT, PeerSelector
+from loom_mesh.sync.recency.claims import CLAIM_COUNT, PeerClaims
+from loom_mesh.sync.recency.confirmation_counts import CONFIRMATION_COUNT, count_needed_peers
+from loom_mesh.sync.recency.effects import EpochClaimed, IntroductionDue, PeerEstimatesReceived, TipConfirmed
 from loom_mesh.sync.recency.recency import MAX_BASE_LAG_EPOCHS, Observation, Recency
+from loom_mesh.sync.recency.reply_quota import ReplyQuota
 from loom_mesh.sync.recency.tip_evidence import (
     MAX_WITNESS_COUNT,
     TipWitnesses,
@@ -33,12 +32,7 @@ from loom_mesh.sync.recency.tip_evidence import (
 )
 from loom_mesh.sync.server_roles import has_many_servers
 
-CONFIRMATION_COUNT = 3
-# After a pause or a partition, the three fastest replies may all be lies, so it takes a third of the registry.
-MAX_CONFIRMATION_COUNT = 12
-FOUNDER_CONFIRMATION_COUNT = 5  # For a founder whose vote log shows that it has lost no disk.
 POLLS_PER_CONFIRMATION = 1.5  # Only the signers of the latest certificate have evidence of their own.
-CLAIM_COUNT = 3  # A false claim of a longer chain is forgotten after this many replies.
 MAX_OPEN_POLLS = 32
 PROBE_COUNT = 2  # A repeated round starts with this many polls, and each useful reply releases as many more.
 ROUND_HOPS = 6
@@ -48,38 +42,10 @@ MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire 
 FALLBACK_ROUND_COUNT = 6  # After so many rounds on one ledger, a single reply lets a node vote, though not train.
 NEIGHBOR_ROUND_COUNT = 3  # After a slow epoch all nodes poll at once, and each new path costs a public node four polls.
 POLLS_PER_INTRODUCTION = 8
-# Per epoch duration.
-MAX_REPLIES_PER_PEER = 8
-MAX_UNKNOWN_PEER_REPLIES = 48
 # In epoch durations.
 FOLLOWING_INTERVAL = 0.3
 PARTITION_GRACE = 0.5  # Once the tip is overdue by this much, it takes more confirmations.
 DOWNLOAD_TIMEOUT = 2
-
-
-@dataclass(frozen=True)
-class TipConfirmed(Effect):
-    """Enough peers have just confirmed the ledger."""
-
-    is_paused: bool  # This ends a catch-up, and none of them has evidence for the tip, so they start no task.
-
-
-@dataclass(frozen=True)
-class PeerEstimatesReceived(Effect):
-    epoch_seconds: list[float]
-
-
-@dataclass(frozen=True)
-class EpochClaimed(Effect):
-    transport_key: bytes
-    epoch: int
-
-
-@dataclass(frozen=True)
-class IntroductionDue(Effect):
-    """The peer stays silent in a pause. If it has lost its ledger, it cannot read this node's datagrams."""
-
-    transport_key: bytes
 
 
 class Poller:
@@ -90,18 +56,14 @@ class Poller:
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
         self._peers = PeerSelector(local.key.transport_key, bootstrap_peers, self._random)
         self._send_times: dict[tuple[bytes, int], float] = {}  # By peer and nonce.
-        self._claims: deque[int] = deque(maxlen=CLAIM_COUNT)
-        self._claimants: deque[bytes] = deque(maxlen=CLAIM_COUNT)
-        self._claim_ledger_epochs: dict[bytes, int] = {}  # By claimant, the ledger's epoch at its latest reply.
+        self._claims, self._reply_quota = PeerClaims(ledger), ReplyQuota(outbox)
         self._witnesses = TipWitnesses()
         self._ledger_progress = ledger.state.epoch, -math.inf  # The ledger's epoch, and since when it has had it.
         self._unconfirmed_round_count = 0  # Since the ledger last advanced.
         self._prompted_poll = b"", 0  # The latest one that its receiver has caused.
         self._unprompted_reply_count = CLAIM_COUNT  # Since the latest reply to such a poll.
-        self._estimates: dict[bytes, float] = {}  # The epoch durations of the latest distinct peers that replied.
         self._confirmations: dict[bytes, Observation] = {}
         self._unpolled_peers: list[Peer] = []  # The rest of the current round.
-        self._reply_counts: Counter[bytes] = Counter()
         self._commit_vote: tuple[Topic, float] | None = None
         self._refused_base_epoch: int | None = None
         self._is_first_start = False
@@ -125,7 +87,8 @@ class Poller:
         self._local = local
         self._recency.record_state(local.state)
         # Every node starts with the planned value, and one fast peer keeps it low.
-        self._recency.max_unpaced_seconds = max(self._planned_seconds, min(self._estimates.values(), default=0))
+        peer_seconds = min(self._claims.epoch_seconds.values(), default=0)
+        self._recency.max_unpaced_seconds = max(self._planned_seconds, peer_seconds)
         self._recency.update_timing(local.timing)
 
     def close_epoch(self) -> None:
@@ -192,8 +155,7 @@ class Poller:
 
     def has_majority_claim(self) -> bool:
         """Return whether enough peers have replied that no single one decides the ledger's `reported_epoch`."""
-        peer_count = min(CLAIM_COUNT, len(self._ledger.state.assignments[-1].relays) // 2)
-        return len(self._claims) == CLAIM_COUNT and len(self._estimates) >= peer_count
+        return self._claims.has_majority()
 
     def has_running_witnesses(self) -> bool:
         """Return whether every peer that has confirmed the ledger knows of a vote that was cast since its own start."""
@@ -210,18 +172,18 @@ class Poller:
 
     def handle_poll(self, peer: Peer, poll: Poll, is_admitted: bool) -> None:
         """`is_admitted`: the sender has an account or a ticket."""
-        state, timing, counts = self._ledger.state, self._local.timing, self._reply_counts
-        is_unknown, has_account = not is_admitted, state.find_node_id(peer.transport_key) is not None
-        if not self._ledger.is_caught_up and poll.latest_epoch > state.epoch and (is_admitted or not self._claims):
-            self._peers.record_response(peer)  # An old ledger may name no running node.
+        state, timing = self._ledger.state, self._local.timing
+        has_account = state.find_node_id(peer.transport_key) is not None
         if (
-            self._is_ledger_behind()  # A reply would mislead the sender.
-            or counts[peer.transport_key] >= MAX_REPLIES_PER_PEER
-            or (is_unknown and counts[b""] >= MAX_UNKNOWN_PEER_REPLIES)
+            not self._ledger.is_caught_up
+            and poll.latest_epoch > state.epoch
+            and (is_admitted or not self._claims.epochs)
         ):
+            self._peers.record_response(peer)  # An old ledger may name no running node.
+        if self._is_ledger_behind():  # A reply would mislead the sender.
             return
-        counts.update({peer.transport_key: 1, b"": is_unknown})
-        self._timers.schedule("replies", timing.epoch_seconds, counts.clear)
+        if not self._reply_quota.try_count_reply(peer.transport_key, is_admitted, timing.epoch_seconds):
+            return
         if has_account and poll.latest_epoch > self._ledger.certified_epoch + 1:
             self.schedule_poll(peer)
         age = 1000 * max(0, self._outbox.time() - self._recency.get_reported_time(state.epoch))
@@ -237,11 +199,12 @@ class Poller:
         key, ledger = peer.transport_key, self._ledger
         if (send_time := self._send_times.pop((key, reply.nonce), None)) is None:
             return
-        is_unproven_repeat = self._record_claim(key, reply.latest_epoch)
+        is_unproven_repeat = self._claims.record_epoch(key, reply.latest_epoch)
         is_prompted = (key, reply.nonce) == self._prompted_poll
         self._unprompted_reply_count = 0 if is_prompted else self._unprompted_reply_count + 1
-        self._record_estimate(key, reply.epoch_milliseconds / 1000)
-        ledger.record_claims(statistics.median_low(self._claims), self._get_highest_claim())
+        if self._claims.record_epoch_seconds(key, reply.epoch_milliseconds / 1000):
+            self._outbox.emit(PeerEstimatesReceived(list(self._claims.epoch_seconds.values())))
+        ledger.record_claims(self._claims.get_median_epoch(), self._get_highest_claim())
         if reply.latest_epoch >= max(ledger.reported_epoch, ledger.state.epoch):
             self._peers.record_response(peer)
         self._outbox.emit(EpochClaimed(key, reply.latest_epoch))
@@ -272,24 +235,9 @@ class Poller:
             self._end_catch_up()
             self._outbox.emit(TipConfirmed(is_paused=True))
 
-    def _record_claim(self, transport_key: bytes, epoch: int) -> bool:
-        """Return whether the peer has claimed a longer chain before, and no entry has arrived since."""
-        ledger, claims = self._ledger, list(zip(self._claimants, self._claims, strict=True))
-        is_unproven_repeat = self._claim_ledger_epochs.pop(transport_key, None) == ledger.state.epoch
-        if epoch > ledger.certified_epoch:
-            insert_bounded(self._claim_ledger_epochs, transport_key, ledger.state.epoch, MAX_OPEN_POLLS)
-        is_contradicted = any(key != transport_key and claim <= ledger.certified_epoch for key, claim in claims)
-        has_other_peers = ledger.is_caught_up and len(self._estimates) == CLAIM_COUNT
-        while (has_other_peers or (is_unproven_repeat and is_contradicted)) and transport_key in self._claimants:
-            index = self._claimants.index(transport_key)  # This peer counts once.
-            del self._claims[index], self._claimants[index]
-        self._claims.append(epoch)
-        self._claimants.append(transport_key)
-        return is_unproven_repeat
-
     def _get_highest_claim(self) -> int:
         """Ignore a claim of the epoch for which this node has just voted, since its certificate is being broadcast."""
-        epoch, timing = max(self._claims), self._local.timing
+        epoch, timing = max(self._claims.epochs), self._local.timing
         if self._commit_vote and self._commit_vote[0].epoch == epoch:
             overdue_time = self._commit_vote[1] + timing.estimate_overdue_seconds(len(self._local.state.registry))
             return epoch - (self._outbox.time() < overdue_time)
@@ -363,12 +311,6 @@ class Poller:
         if self._is_current(epoch - 1) and not self._was_partitioned:
             self._observed_epoch = epoch
 
-    def _record_estimate(self, transport_key: bytes, seconds: float) -> None:
-        self._estimates.pop(transport_key, None)
-        self._estimates = dict([*self._estimates.items(), (transport_key, seconds)][-CLAIM_COUNT:])
-        if len(self._estimates) == CLAIM_COUNT:
-            self._outbox.emit(PeerEstimatesReceived(list(self._estimates.values())))
-
     def _is_current(self, base_epoch: int, observation: Observation | None = None) -> bool:
         return self._outbox.time() < self._recency.get_expiry_time(base_epoch, observation)
 
@@ -386,13 +328,6 @@ class Poller:
         is_idle = self._local.progress.is_tip_overdue(PARTITION_GRACE * self._local.timing.epoch_seconds)
         return self._ledger.is_caught_up and (self._was_partitioned or is_idle)
 
-    def _get_confirmation_count(self) -> int:
-        state = self._ledger.state
-        if state.epoch and not self._is_partitioned():
-            return CONFIRMATION_COUNT
-        count = max(CONFIRMATION_COUNT, (len(state.registry) + 2) // 3)
-        return min(count, MAX_CONFIRMATION_COUNT if state.epoch else FOUNDER_CONFIRMATION_COUNT)
-
     def _has_known_epochs(self) -> bool:
         """Return whether the ledger holds the trusted epoch, and the parent of the vote log's epoch.
 
@@ -402,26 +337,13 @@ class Poller:
         return ledger.has_trusted_epoch() and ledger.state.epoch >= (1 if log_epoch is None else log_epoch - 1)
 
     def _count_needed_peers(self) -> tuple[int, int]:
-        """Return how many peers must confirm the tip before this node votes, and before it trains."""
-        state, count = self._ledger.state, self._get_confirmation_count()
-        relays = set(state.assignments[-1].relays[: 2 * count]) - {self._local.node_id}
-        # The smallest registry cannot evict a relay that has stopped.
-        live_count = sum(state.missed_heartbeats.get(node_id, 0) < EVICTION_MISS_COUNT for node_id in relays)
-        peer_count = max(live_count, min(1, len(relays)))
-        needed = min(count, compute_quorum(len(state.registry)) - 1, (peer_count + 1) // 2)
-        if self._get_log_epoch() is None:  # The mesh may have advanced with this node's lost votes.
-            needed = max(needed, 1)
-        if not state.epoch and state.assignments[0].has_task:  # The founders that it has not heard could be a quorum.
-            return needed, max(needed, self._count_needed_founders())
-        # One of two relays must suffice to vote, since the other may be down. To train, it could be the hostile one.
-        return needed, max(needed, min(max(peer_count, 1), 2) if state.epoch and len(state.registry) > 3 else 0)
-
-    def _count_needed_founders(self) -> int:
-        """Checkpoint 0 is current if the unheard founders are no quorum, or include no relay."""
-        state = self._ledger.state
-        confirmed = map(state.find_node_id, filter(self._has_confirmed, self._confirmations))
-        peers = {*state.assignments[-1].relays, *confirmed} - {self._local.node_id}
-        return min(len(state.registry) - compute_quorum(len(state.registry)), len(peers))
+        return count_needed_peers(
+            self._ledger.state,
+            self._local.node_id,
+            filter(self._has_confirmed, self._confirmations),
+            is_partitioned=self._is_partitioned(),
+            has_vote_log=self._get_log_epoch() is not None,
+        )
 
     def _count_confirmations(self) -> None:
         ledger, state, (needed, trusted_count) = self._ledger, self._ledger.state, self._count_needed_peers()
@@ -459,7 +381,10 @@ class Poller:
     def _handle_tick(self) -> None:
         ledger, state, timing = self._ledger, self._local.state, self._local.timing
         delay = FOLLOWING_INTERVAL * timing.epoch_seconds
-        if ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS and min(self._claims) > state.epoch + 1:
+        if (
+            ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS
+            and min(self._claims.epochs) > state.epoch + 1
+        ):
             poll_count, delay = 1, timing.epoch_seconds
         elif max(ledger.reported_epoch, ledger.state.epoch) > state.epoch:
             poll_count = 1
@@ -472,7 +397,7 @@ class Poller:
         else:
             poll_count = not state.is_finished and (
                 (self._local.progress.is_tip_overdue() and not self.is_retrying_round)
-                or max(self._claims, default=0) > ledger.certified_epoch
+                or max(self._claims.epochs, default=0) > ledger.certified_epoch
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )
         max_delay = math.inf if ledger.is_caught_up else max(delay, timing.epoch_seconds)
