@@ -2,10 +2,11 @@
 
 import random
 
+from loom_mesh.chain.account_index import MAX_RECENT_KEY_COUNT, AccountIndex
 from loom_mesh.chain.node_ids import NodeIds, toggle_nodes
 from loom_mesh.chain.profile_table import ProfileTableCache
 from loom_mesh.chain.reachability import PeerEntry, PeerTable, is_public
-from loom_mesh.chain.records import Profile
+from loom_mesh.chain.records import Identity, Profile
 from loom_mesh.chain.state import Account
 
 
@@ -44,3 +45,20 @@ def test_edited_peer_table_equals_a_new_one_and_leaves_its_source_unchanged():
         expected = {key: entry for key, entry in entries.items() if key not in removed_keys} | added
         assert vars(edited) == vars(PeerTable(expected))
         table = edited
+
+
+def test_account_index_forgets_replaced_identities_and_leaves_earlier_indices_unchanged():
+    generator, index, identities, versions = random.Random(1), AccountIndex({}, {}), {}, []
+    pool = [Identity(generator.randbytes(96), bytes([number % 40]) * 32, "") for number in range(MAX_RECENT_KEY_COUNT)]
+    for identity in pool:
+        node_id = generator.randrange(30)
+        index = index.replace_identities([(node_id, identities.get(node_id), identity)])
+        identities = identities | {node_id: identity}
+        versions.append((index, identities))
+    assert index.base
+    for index, identities in versions[::7]:
+        for identity in pool:
+            owners = [node for node, other in identities.items() if other is identity]
+            assert list(index.find_ids(identity.public_key)) == owners
+            owners = [node for node, other in identities.items() if other.transport_key == identity.transport_key]
+            assert sorted(index.find_ids(identity.transport_key[:4])) == sorted(owners)

@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -14,7 +13,7 @@ from loom_mesh.node.garbage_collector import MAX_INTERVAL_EPOCHS, GarbageCollect
 @pytest.mark.parametrize(("epoch_seconds", "expected_count"), [(240, 4 * MAX_INTERVAL_EPOCHS), (0.1, 4)])
 def test_long_epochs_collect_each_time_and_short_ones_at_a_bounded_interval(monkeypatch, epoch_seconds, expected_count):
     epochs, thresholds = [], gc.get_threshold()
-    clock = SimpleNamespace(monotonic=lambda: epoch * epoch_seconds, thread_time=itertools.count(0, 0.05).__next__)
+    clock = SimpleNamespace(monotonic=lambda: epoch * epoch_seconds)
     monkeypatch.setattr(garbage_collector, "time", clock)
     monkeypatch.setattr(gc, "collect", lambda: epochs.append(epoch))
     with contextlib.closing(GarbageCollector()) as collector:

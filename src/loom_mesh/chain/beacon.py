@@ -1,20 +1,26 @@
 """Deterministic draws from a beacon value."""
 
 import hashlib
+import operator
 from collections.abc import Sequence
 
 import numpy as np
 
+from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.crypto.hashing import hash_values
 
 
 def shuffle_nodes(node_ids: Sequence[int], *seed: object) -> tuple[int, ...]:
     """Order nodes by a key that depends only on `seed` and their own id, so that no node can reorder the others."""
-    if not node_ids:
-        return ()
-    ids = np.array(node_ids)
+    if len(node_ids) < 2:
+        return tuple(node_ids)
+    ids = create_id_array(node_ids)
     keys = np.frombuffer(hashlib.shake_128(hash_values("shuffle", *seed)).digest(8 * (int(ids.max()) + 1)), "<u8")
-    return tuple(map(node_ids.__getitem__, np.argsort(keys[ids], kind="stable").tolist()))
+    keys = keys[ids]
+    order = keys.argsort()
+    if not np.diff(keys[order]).all():  # Only a stable sort, which is much slower, orders ties equally on all machines.
+        order = keys.argsort(kind="stable")
+    return tuple(operator.itemgetter(*order.tolist())(node_ids))
 
 
 def draw_integer(limit: int, *seed: object) -> int:

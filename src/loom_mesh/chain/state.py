@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.account_index import AccountIndex
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.caching import cache_latest_call, list_changed_indices
 from loom_mesh.chain.node_ids import NodeIds, create_id_array, toggle_nodes
@@ -63,29 +64,14 @@ class Account(Record, frozen=True):
     admission_id: bytes = b""  # See `chain.admission_ids`.
 
 
-AccountIndex = dict[bytes, tuple[int, ...]]  # Node ids by public key, its hash and the prefix of the transport key.
-
-
-def _list_index_keys(account: Account) -> tuple[bytes, ...]:
-    identity = account.identity
-    return identity.public_key, hash_public_key(identity.public_key), identity.transport_key[:KEY_PREFIX_BYTES]
-
-
 def _update_index(index: AccountIndex, previous: tuple[Account, ...], accounts: tuple[Account, ...]) -> AccountIndex:
     changes = [
-        (node_id, old, accounts[node_id])
+        (node_id, identity, accounts[node_id].identity)
         for node_id in list_changed_indices(previous, accounts)
-        for old in previous[node_id : node_id + 1] or [None]
-        if old is None or old.identity is not accounts[node_id].identity
+        if (identity := previous[node_id].identity if node_id < len(previous) else None)
+        is not accounts[node_id].identity
     ]
-    index = index.copy() if changes else index
-    for node_id, old, new in changes:
-        for key in _list_index_keys(old) if old else ():
-            if others := tuple(other for other in index.pop(key) if other != node_id):
-                index[key] = others
-        for key in _list_index_keys(new):
-            index[key] = (*index.get(key, ()), node_id)
-    return index
+    return index.replace_identities(changes) if changes else index
 
 
 class Ban(NamedTuple):
@@ -378,7 +364,7 @@ class ChainState(Record, frozen=True, dict=True):
 
     @functools.cached_property
     def _account_index(self) -> AccountIndex:
-        return _update_index({}, (), self.accounts)
+        return _update_index(AccountIndex({}, {}), (), self.accounts)
 
     def inherit_caches(self, parent: "ChainState") -> "ChainState":
         """Return this state, which will update the account index and the peer table of `parent`, not rebuild them."""
@@ -446,14 +432,14 @@ class ChainState(Record, frozen=True, dict=True):
         return hash_public_key(self.accounts[node_id].identity.public_key)
 
     def has_public_key(self, public_key: bytes) -> bool:
-        return public_key in self._account_index
+        return bool(self._account_index.find_ids(public_key))
 
     def find_node_ids(self, key_prefix: bytes) -> tuple[int, ...]:
-        return self._account_index.get(key_prefix, ())
+        return self._account_index.find_ids(key_prefix)
 
     def find_account_id(self, key_hash: bytes) -> int | None:
         """Return the id of the account whose public key has `key_hash`."""
-        return next(iter(self._account_index.get(key_hash, ())), None)
+        return next(iter(self._account_index.find_ids(key_hash)), None)
 
     def find_node_id(self, transport_key: bytes) -> int | None:
         for node_id in self.find_node_ids(transport_key[:KEY_PREFIX_BYTES]):

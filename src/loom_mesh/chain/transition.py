@@ -213,7 +213,7 @@ class ChainRules:
         state = add_commitments(
             state, merged.assignment, {group: item for group, item in enumerate(commitments) if item}
         )
-        state = visit_rows(state.inherit_caches(parent))
+        state = visit_rows(indexed := state.inherit_caches(parent))
         sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(
@@ -236,4 +236,4 @@ class ChainRules:
         awaits_audits = state.audits.pending or (has_unsampled_task and state.merged_token_count)
         is_complete = has_ended and not awaits_audits and all(is_settled(period, block.epoch) for period in periods)
         state = replace(state, is_finished=is_complete or state.upgrade is not None)
-        return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(parent)
+        return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(indexed)

@@ -156,12 +156,22 @@ class VoteTree:
             root_level += 1
         self.levels: list[list[VoteRange]] = [[] for _ in range(root_level + 1)]
         self.cells: dict[int, VoteRange] = {}  # By voter.
-        self.roles: dict[int, list[tuple[VoteRange, int]]] = {}  # By aggregator, each with the index of its set.
         self.root = self._add_range(root_level, committee, (1 << len(committee)) - 1, None)
         self.has_few_candidates = 2 * self._punchable_mask.bit_count() < len(committee)  # A third can be hostile.
         self.is_degraded = self.root.expected_count < DEGRADED_EXPECTED_SHARE * len(committee)
         if not self.is_flat:
             self._assign_roles(_AggregatorSelector(state, ids, is_punchable, planned_bytes_per_second))
+
+    @functools.cached_property
+    def roles(self) -> dict[int, list[tuple[VoteRange, int]]]:
+        """By aggregator, each with the index of its set."""
+        roles: dict[int, list[tuple[VoteRange, int]]] = {}
+        for item in itertools.chain(*reversed(self.levels)):
+            for set_index in range(SET_COUNT):
+                role = item, set_index
+                for node in item.list_set(set_index):
+                    roles.setdefault(node, []).append(role)
+        return roles
 
     def is_dispensable(self, vote_range: VoteRange) -> bool:
         """Return whether a quorum probably needs no vote of `vote_range`."""
@@ -211,10 +221,6 @@ class VoteTree:
             selector.start_level(level)
             for item in self.levels[level]:
                 item.aggregators = selector.select_aggregators(item)
-                for set_index in range(SET_COUNT):
-                    role = item, set_index
-                    for node in item.list_set(set_index):
-                        self.roles.setdefault(node, []).append(role)
 
 
 class _AggregatorSelector:
@@ -284,7 +290,7 @@ def _count_report_bytes(vote_range: VoteRange, topic: Topic) -> int:
 @dataclass(frozen=True)
 class _CacheKey:
     block_hash: bytes
-    committee: Sequence[int]
+    committee: Sequence[int] = field(hash=False)
     planned_bytes_per_second: float
     state: ChainState = field(compare=False)
 

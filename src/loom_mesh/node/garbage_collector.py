@@ -8,7 +8,7 @@ import gc
 import os
 import time
 
-MAX_TIME_SHARE = 0.001
+MAX_INTERVAL_SECONDS = 60.0
 MAX_INTERVAL_EPOCHS = 8
 ALLOCATION_THRESHOLD = 50_000  # Of the automatic collections, which matter only while nothing is finalized.
 
@@ -28,6 +28,5 @@ class GarbageCollector:
     def collect_if_due(self, epoch: int) -> None:
         """Call after each finalization. The nodes of one machine collect in different epochs."""
         if time.monotonic() >= self._due_time or (epoch + os.getpid()) % MAX_INTERVAL_EPOCHS == 0:
-            start_time = time.thread_time()
             gc.collect()
-            self._due_time = time.monotonic() + (time.thread_time() - start_time) / MAX_TIME_SHARE
+            self._due_time = time.monotonic() + MAX_INTERVAL_SECONDS

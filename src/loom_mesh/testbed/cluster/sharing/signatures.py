@@ -25,7 +25,7 @@ class SharedScheme(BlsScheme):
         return self._verify_once(tuple(public_keys), message, signature)
 
     def _verify_shared(self, public_keys: tuple[bytes, ...], message: bytes, signature: bytes) -> bool:
-        digest = hash_values("verification", b"".join(public_keys), message, signature)
+        digest = hash_values("verification", hash(public_keys), message, signature)  # Forks have one hash seed.
         index, short_hash = int.from_bytes(digest[8:]) % SIGNATURE_COUNT, int.from_bytes(digest[:8])
         if self._valid_hashes[index] == short_hash:
             self._owed_seconds += self._seconds[index] / self._time_compression
