@@ -59,6 +59,11 @@ def test_members_that_reach_no_collector_get_all_credit():
     groups = [[state.accounts[node].profile.reachability for node in nodes] for nodes in state.assignments[0].groups]
     assert any(not can_connect(min(classes), max(classes)) for classes in groups)
     assert_merged_tasks_are_credited(simulation, simulation.hosts, 25)
+    delays = {}
+    for epoch, block in sorted(simulation.monitor.chain.items()):
+        for update in iterate_credited_updates(block.state):
+            delays.setdefault(update, epoch - update[0])
+    assert sum(delay > 5 for delay in delays.values()) < 0.05 * len(delays)  # They prove their tasks at once.
 
 
 @pytest.mark.slow

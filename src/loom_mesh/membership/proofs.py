@@ -11,11 +11,12 @@ from loom_mesh.chain.open_credit import (
     list_owned_epochs,
     read_commitments,
 )
+from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
 from loom_mesh.chain.result_proofs import build_late_proof_message, opens_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
-from loom_mesh.membership.claims import TaskResult
+from loom_mesh.membership.claims import TaskResult, list_collectors
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_MIGRATED_ROW_COUNT = 256  # The open periods of 64 groups span fewer rows.
@@ -68,13 +69,25 @@ def _list_uncredited_results(local: LocalState, results: Mapping[int, TaskResult
     }
 
 
+def _needs_proof(local: LocalState, period: CreditPeriod) -> bool:
+    """A member that can reach none of the first collectors does not wait for their attempts to fail."""
+    state, node_id, attempt = local.state, local.node_id, locate_attempt(period, local.state.epoch)[0]
+    if not 0 <= attempt < PROOF_ATTEMPT or node_id is None:
+        return attempt >= PROOF_ATTEMPT
+    reachability = state.accounts[node_id].profile.reachability
+    return not any(
+        node == node_id or can_connect(reachability, state.accounts[node].profile.reachability)
+        for node in list_collectors(state, period, 0)
+    )
+
+
 def iterate_due_proofs(local: LocalState, results: Mapping[int, TaskResult], is_leaving: bool) -> Iterator[LateProof]:
     """Yield one proof for each row of the current run that can prove an overdue result."""
     state, key_hash = local.state, hash_public_key(local.key.public_key)
     due_groups = {
         epoch: period.group
         for epoch, period in _list_uncredited_results(local, results).items()
-        if is_leaving or locate_attempt(period, state.epoch)[0] >= PROOF_ATTEMPT
+        if is_leaving or _needs_proof(local, period)
     }
     for row in state.open_tasks:
         if row.run_prefix == CURRENT_RUN and (key_hash in row.owners or row.group in due_groups.values()):
