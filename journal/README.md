@@ -71,6 +71,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 
 - [An overlay that keeps the cap by construction](lean-overlay.md)
 - [Operations on the broadcast tree](one-broadcast.md)
+- [Two broadcast trees](broadcast-trees.md)
+- [The size of a body, and bursts of presences](body-size.md)
 - [Revocable credit on one counter](revocable-credit.md)
 - [One traffic budget](traffic-budget.md)
 - [Gossip rounds among many groups](exchange-rounds.md)

@@ -1,7 +1,7 @@
 # Operations on the broadcast tree
 
 **S**: simulated with `benchmarks/broadcast_latency.py` on the benchmark's hosts and attackers, one run per seed. **R**: 512 real processes.
-**C**: calculated.
+**C**: calculated. [Two trees](broadcast-trees.md) have since replaced this one; the rules for operations remain.
 
 ## Problem
 

@@ -10,7 +10,8 @@ from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
 from loom_mesh.consensus.hotstuff import Consensus
-from loom_mesh.membership.gossip import GUARANTEED_SHARE, TOTAL_QUOTA, OperationGossip
+from loom_mesh.membership.gossip import OperationGossip
+from loom_mesh.membership.quotas import GUARANTEED_SHARE, TOTAL_QUOTA
 from loom_mesh.membership.routine_rate import READINESS_SHARE, TARGET_SHARE, RoutineRate, compute_routine_weight
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

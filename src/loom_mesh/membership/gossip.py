@@ -4,29 +4,27 @@ An operation climbs from its author to the roots, and descends from every node t
 it pushed. The other neighbors get its id later, and request it if a relay has dropped it.
 
 A node forwards an operation only if it still changes the state after all that the node has forwarded before, so
-duplicated reports collapse into one. It forwards about one body per epoch, of which each class has a guaranteed share.
-The rest waits for a draw in the next epoch, so sending first blocks nobody.
+duplicated reports collapse into one. What exceeds its `Quotas` waits for a draw in the next epoch,
+so sending first blocks nobody.
 """
 
 import functools
 import random
-from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
-from loom_mesh.chain.absence import can_count_misses, find_cancelled_misses
+from loom_mesh.chain.absence import can_count_misses
 from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.records import (
-    Absence,
     Attendance,
     Body,
     Declaration,
-    Departure,
     Operation,
     Presence,
     QuorumOperation,
@@ -39,11 +37,17 @@ from loom_mesh.membership.pool import (
     OperationPool,
     get_subject,
     is_expiring,
-    is_redundant_presence,
     is_worth_clearing,
     measure_coverage,
     needs_prompt_credit,
     sort_by_priority,
+)
+from loom_mesh.membership.quotas import (
+    SUSPECT_CLASS,
+    Quotas,
+    RemovalOperation,
+    classify_operation,
+    compute_climbing_quota,
 )
 from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weight, is_routine
 from loom_mesh.network.budget import TrafficAccount
@@ -56,10 +60,6 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
 
-GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
-# Quotas per epoch, in bodies. Under overload, the roots then decide most of what all nodes hold.
-TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.0, 1.0, 1 / 6
-HONEST_ROOT_COUNT = 2
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.35  # Pushes and replies end at this multiple of one body for each planned child.
@@ -71,9 +71,6 @@ AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this c
 # They bound the time for which a leader holds an operation before it names it.
 MAX_SPREAD_EPOCHS, PROMPT_SPREAD_EPOCHS = 0.75, 0.5
 MAX_INLINE_HOPS = 0.5  # The upload time that the operations in an outline may add to each of its copies.
-SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
-
-RemovalOperation = Attendance | Absence | Departure  # They lower the quorum, so they have quotas of their own.
 
 
 @dataclass
@@ -93,27 +90,6 @@ class _Pending(NamedTuple):
 
     editor: StateEditor  # The pending state with these operations.
     operation_ids: set[bytes]
-
-
-class _Quota:
-    def __init__(self) -> None:
-        self._spent_bytes: Counter[Hashable] = Counter()
-
-    def has_room(self, operation_class: Hashable, limit_bytes: float) -> bool:
-        is_guaranteed = self._spent_bytes[operation_class] < GUARANTEED_SHARE * limit_bytes
-        return is_guaranteed or (operation_class != REDUNDANT_CLASS and self.count_bytes() < limit_bytes)
-
-    def count_bytes(self) -> int:
-        return self._spent_bytes.total()
-
-    def add_bytes(self, operation_class: Hashable, byte_count: int) -> None:
-        self._spent_bytes[operation_class] += byte_count
-
-
-def _classify_operation(state: ChainState, operation: Operation) -> Hashable:
-    if isinstance(operation, Presence) and find_cancelled_misses(state, operation):
-        return SUSPECT_CLASS
-    return REDUNDANT_CLASS if is_redundant_presence(state, operation) else type(operation)
 
 
 def count_duplicate_epochs(state: ChainState) -> int:
@@ -141,8 +117,7 @@ class OperationGossip:
         self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
         self._scheme = FailureCounter(local.rules.scheme)
         self._pending: _Pending | None = None  # Computed on demand.
-        self._quotas = defaultdict[bool, _Quota](_Quota)  # By whether they are for `RemovalOperation`.
-        self._climbing_quotas, self._uploaded_bytes = defaultdict[bool, _Quota](_Quota), 0
+        self._quotas, self._uploaded_bytes = Quotas(local.plan.body_bytes), 0
         self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
         self._offers: dict[int, dict[bytes, None]] = {}  # The announced ids that this node lacks, by peer.
         self._offer_counts: Counter[int] = Counter()
@@ -154,11 +129,8 @@ class OperationGossip:
     def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
         self._local, self._pending, now = local, None, self._outbox.time()
-        self.routine_rate.record_epoch(
-            self._routine_bytes, self._quotas[False].count_bytes(), len(local.state.registry)
-        )
-        self._quotas.clear()
-        self._climbing_quotas.clear()
+        self.routine_rate.record_epoch(self._routine_bytes, self._quotas.count_bytes(), len(local.state.registry))
+        self._quotas = Quotas(local.plan.body_bytes)
         if has_failed_round:
             for item in self._list_pending_items():
                 if not isinstance(item.operation, RemovalOperation):
@@ -200,7 +172,7 @@ class OperationGossip:
         """An operation that has not spread yet lengthens the outline, which only a few of the quorum's are worth."""
         pool, spread, timing = self._collect_waiting(state), self.list_spread_operations(), self._local.timing
         for operation_id, item in self._forwarded.items():
-            if item.is_urgent and _classify_operation(state, item.operation) == SUSPECT_CLASS:
+            if item.is_urgent and classify_operation(state, item.operation) == SUSPECT_CLASS:
                 pool.add_operation(operation_id, item.operation)  # It is verified, so no sender answers for it.
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
@@ -265,12 +237,6 @@ class OperationGossip:
     def _has_upload_room(self) -> bool:
         return self._uploaded_bytes < UPLOAD_FACTOR * self._get_neighbors().fan_out * self._local.plan.body_bytes
 
-    def _compute_climbing_quota(self) -> float:
-        neighbors, local = self._get_neighbors(), self._local
-        if local.node_id in neighbors.roots:
-            return ROOTS_CLIMBING_QUOTA / min(len(neighbors.roots), HONEST_ROOT_COUNT)
-        return max(MIN_CLIMBING_QUOTA, ROOTS_CLIMBING_QUOTA * (1 + len(neighbors.children)) / len(local.state.registry))
-
     def _get_pending(self) -> _Pending:
         if self._pending is None:
             state, ids = self._get_pending_state(), {item.operation: key for key, item in self._forwarded.items()}
@@ -312,18 +278,16 @@ class OperationGossip:
         if known and local.state.epoch < known.epoch + count_duplicate_epochs(local.state):
             self._record_duplicate(known, sender)
         elif not self._has_recent_version(operation):
-            operation_class = _classify_operation(self._get_pending_state(), operation)
-            is_climbing = not self._is_above(sender)
-            quotas = self._list_quotas(isinstance(operation, RemovalOperation), is_climbing)
-            if not all(quota.has_room(operation_class, share * local.plan.body_bytes) for quota, share in quotas):
+            state, is_climbing = self._get_pending_state(), not self._is_above(sender)
+            if not self._quotas.has_room(state, operation, self._find_climbing_quota(sender)):
                 return False
             pending_ids, failure_count = self._get_pending().operation_ids, self._scheme.failure_count
             if operation_id in pending_ids if known else self._apply_operation(sender_key, operation):
                 pending_ids.add(operation_id)
-                now, is_urgent = self._outbox.time(), _is_urgent(self._get_pending_state(), operation)
+                now, is_urgent = self._outbox.time(), _is_urgent(state, operation)
                 item = _Forwarded(operation, len(data), local.state.epoch, now, is_climbing, is_urgent, {sender})
                 self._charge_quotas(item)
-                is_suspect = operation_class == SUSPECT_CLASS and sender == local.node_id
+                is_suspect = sender == local.node_id and classify_operation(state, operation) == SUSPECT_CLASS
                 self._spread_operation(operation_id, item, sender, is_suspect)
             elif self._scheme.failure_count > failure_count and sender != local.node_id:
                 self._forgers.add(sender_key)
@@ -333,15 +297,13 @@ class OperationGossip:
         self._waiting.remove_operation(sender_key, operation)
         return True
 
-    def _list_quotas(self, is_removal: bool, is_climbing: bool) -> list[tuple[_Quota, float]]:
-        climbing = [(self._climbing_quotas[is_removal], self._compute_climbing_quota())] if is_climbing else []
-        return [(self._quotas[is_removal], TOTAL_QUOTA), *climbing]
-
     def _charge_quotas(self, item: _Forwarded) -> None:
-        operation, byte_count, state = item.operation, item.byte_count, self._get_pending_state()
-        for quota, _ in self._list_quotas(isinstance(operation, RemovalOperation), item.is_climbing):
-            quota.add_bytes(_classify_operation(state, operation), byte_count)
-        self._routine_bytes += round(byte_count * compute_routine_weight(state, operation))
+        state = self._get_pending_state()
+        self._quotas.add_bytes(state, item.operation, item.byte_count, item.is_climbing)
+        self._routine_bytes += round(item.byte_count * compute_routine_weight(state, item.operation))
+
+    def _find_climbing_quota(self, sender: int | None) -> float | None:
+        return None if self._is_above(sender) else compute_climbing_quota(self._local, self._get_neighbors())
 
     def _record_duplicate(self, item: _Forwarded, sender: int | None) -> None:
         """A hostile source could pass an operation only downward, so that its author's own copy would not climb."""
@@ -433,10 +395,7 @@ class OperationGossip:
         now, offered = self._outbox.time(), [key for key in self._offers.pop(node_id) if key not in self._forwarded]
         waiting_ids = {derive_operation_id(item) for _, item in self._waiting.iterate_operations()} if offered else ()
         offered = [key for key in offered if key not in waiting_ids]
-        if any(
-            quota.count_bytes() >= share * self._local.plan.body_bytes
-            for quota, share in self._list_quotas(False, not self._is_above(node_id))
-        ):
+        if self._quotas.is_full(self._find_climbing_quota(node_id)):
             offered = offered[: min(1, MAX_SURPLUS_REQUEST_COUNT - self._surplus_request_count)]
             self._surplus_request_count += len(offered)
         if awaited := [key for key in offered if self._request_deadlines.get(key, now) > now]:
