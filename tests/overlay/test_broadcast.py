@@ -228,3 +228,16 @@ def test_planned_parent_that_only_announces_is_tried_ever_more_rarely(create_mes
         mesh.network.schedule_event(leaf, 0.4, mesh.deliver_message, parent, leaf, announcement)
         assert mesh.run_epoch(origin=min(set(range(32)) - {leaf, parent})) == 32
     assert 1 < sum(is_parent) <= 5
+
+
+def test_burst_of_repaired_operations_keeps_a_parent_that_delivers_most_and_replaces_one_that_stops(create_mesh):
+    mesh = create_mesh(32)
+    tree = mesh.trees.trees[Stream.OPERATIONS]
+    broadcast = mesh.broadcasts[max(range(32), key=tree.get_arrival_time)]
+    parent, backup = broadcast.get_neighbors(Stream.OPERATIONS).sources[:2]
+    for sender in ([parent] * 16 + [backup] * 5) * 4:
+        broadcast.record_operation(sender, is_requested=sender == backup)
+    assert broadcast.get_neighbors(Stream.OPERATIONS).parents == [parent]
+    for _ in range(15):
+        broadcast.record_operation(backup, is_requested=True)
+    assert broadcast.get_neighbors(Stream.OPERATIONS).parents == [backup]

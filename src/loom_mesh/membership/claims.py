@@ -54,6 +54,14 @@ def list_collectors(state: ChainState, period: CreditPeriod, attempt: int) -> li
     return [registered[index % len(registered)] for index in indices]
 
 
+def is_first_collector(state: ChainState, receipt: Receipt, node_id: int | None) -> bool:
+    """Return whether `node_id` is the first collector of the current attempt for the period of `receipt`."""
+    periods = (
+        item for item in state.credit_periods if (item.last_epoch, item.group) == (receipt.last_epoch, receipt.group)
+    )
+    return any(list_collectors(state, item, locate_attempt(item, state.epoch)[0])[:1] == [node_id] for item in periods)
+
+
 def _compute_proof(secret: bytes, node_id: int | None) -> bytes:
     return hash_values("claim", secret, node_id)[:CLAIM_PROOF_BYTES]
 

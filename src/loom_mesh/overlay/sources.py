@@ -21,6 +21,8 @@ DRAWN_SOURCE_EPOCHS = 16
 MAX_FAILED_SOURCE_COUNT = 8
 MAX_DEMOTION_EPOCHS = 64
 MAX_OMISSION_COUNT = 3  # A parent is replaced once other sources have supplied this many more items than it.
+# By `Stream`, the earlier deliveries that count against omissions. Operations are repaired in bursts.
+MAX_CREDIT_COUNTS = 0, 12
 
 
 class _Demotion(NamedTuple):
@@ -98,7 +100,7 @@ class Sources:
             if self._omission_counts[stream] >= MAX_OMISSION_COUNT:
                 self._replace_parent(stream, source)
         elif source == self._parents.get(stream):
-            self._omission_counts[stream] = max(0, self._omission_counts[stream] - 1)
+            self._omission_counts[stream] = max(-MAX_CREDIT_COUNTS[stream], self._omission_counts[stream] - 1)
 
     def demote_parent(self, node_id: int) -> None:
         """`node_id` has sent an invalid message."""
