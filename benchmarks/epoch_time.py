@@ -210,8 +210,8 @@ class EpochAnalysis:
         print(self.format_summary())
 
 
-def parse_options():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def parse_options(description=__doc__):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", help="TOML file, or a family of the campaign")
     parser.add_argument("--epochs", type=int, default=32)
     parser.add_argument("--first-epoch", type=int, default=14, help="earlier epochs are the warm-up")

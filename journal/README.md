@@ -74,6 +74,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Two broadcast trees](broadcast-trees.md)
 - [The size of a body, and bursts of presences](body-size.md)
 - [Revocable credit on one counter](revocable-credit.md)
+- [Why full windows still exceeded the cap](cap-margins.md)
 - [One traffic budget](traffic-budget.md)
 - [Gossip rounds among many groups](exchange-rounds.md)
 - [Deadlines that a whole group shares](exchange-deadlines.md)

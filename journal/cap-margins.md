@@ -1,0 +1,65 @@
+# Why full windows still exceeded the cap
+
+The cap is 81.4 kB. Figures are simulated, with one seed each, unless they are labelled real. Other mechanisms changed at the same time, so only
+figures in one row or sentence are comparable. `benchmarks/failed_views.py` injects the failed views.
+
+## Problem
+
+A valid run of 4,000 nodes has 2.8 million windows. With [revocable credit](revocable-credit.md), a real run had 194 overruns in its block 14,
+although no view had failed. 512 simulated nodes had 84 in one epoch that locked view 0 without a commit and then failed view 1.
+
+I expected a few nodes with heavy roles. But in that epoch the **mean** node had 63 kB, against 25 kB in a healthy one. A trace of every datagram, at both ends, gave:
+
+| kB, sent plus received | Behind NAT | Public |
+|---|---|---|
+| Parts, of about two epochs | 22 | 19 |
+| Votes, reports and acknowledgements | 8 | 10 |
+| Handshakes, lookups and challenges | 6.4 | 13.6 |
+| Keepalives | 4.2 | 1.7 |
+| Operations | 4.7 | 3.4 |
+| Queries for parts; polls and statuses | 3.2; 1.4 | 3.0; 4.1 |
+| Notices and grants | 2.5 | 2.8 |
+
+## The invariant, and what escaped it
+
+An account spends only while `counter + exposure + reserve <= 95% of the cap`. [protocol.md](../docs/protocol.md#traffic) has the rules.
+
+| Escape | Evidence | Change |
+|---|---|---|
+| The level of votes ignored the exposure, and a revocation of later views cleared it | The last burst of 36 votes crossed the cap by 1% | It counts the size of each voter's latest message, also from the previous window |
+| Grants left before the finalization was reported | 1.5 to 2.5 kB at the end of every full window; four of nine real overruns were by under 2 kB | They leave after that event |
+| An overrun lifted the limits of the next window | Real overruns grew from 26 to 194 in four blocks | Removed |
+| First contacts | 15 handshakes per node in a slow epoch | Senders limit them in an overdue window. Handshakes behind NAT fell from 2.4 to 1.7 kB; those of public nodes did not |
+| A silent node looked unreachable | 3 to 4 kB of `Connect` at full nodes | Keepalives and one response use the slack |
+| Paths closed a minute into a slow epoch | The next window began with 20 kB of lookups at public nodes | They stay for two default blocks' time |
+| Renewals after 42 s | A default block of 4,000 nodes takes longer (calculated) | They also wait 16 vote phases |
+| A node without the block's data kept its full window for 8 s | Most real overruns ended with such a late start | Four hops |
+| Uploads came first, and the roles' bytes on top | 80% of the real overruns were nodes without a vote role that sent 50 to 78 kB | Uploads get what the byte table leaves. 256 nodes at a cap of 65 kB, two views failing after their votes: 98 overruns in 127 s without it, none in 53 s with it |
+| Half of the nodes had no spare bytes, so they opened no path in advance | Read from the code; not measured | They need only room below the level of downloads |
+
+Without the changes to grants, closing paths, uploads and advance openings, a real run already had only 9 overruns in blocks 1 to 19, of at most 89 kB.
+
+## Wrong guesses
+
+- **"Silence costs nothing."** A peer that gets no answer tests the path, asks a directory node and repeats the handshake. That costs the silent node more than the answer.
+- **Shedding later views protects the default block.** The nodes at that level are the relays and aggregators, so view 1 failed for certain, and then view 2. Waiting costs a busy node 230
+  to 400 bytes a second, far more than the votes of a view. Every view of the first round now has the level of view 0.
+- **Closing earlier is safer.** The copies of an aggregator fill together. With only the larger exposure, the locked epoch above took 83 s instead of 55, with 71 overruns instead of 84.
+  Credit protects single busy nodes. It cannot save an epoch whose aggregators are all full, so their windows must be lighter beforehand.
+- **A dropped message is harmless.** Heartbeats and relayed certificates follow the commit certificate, when both windows are at their fullest. Real attendances missed hundreds of running nodes,
+  whose `Presence` operations then filled more windows. Such messages now wait for the new window. That this was the cause is inferred from the code.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| A byte allowance per edge and window, which each sender enforces | An aggregator hears 80 to 100 peers, and has about 20 kB left when a view fails. That is 250 bytes each, but a child's reports need 1 to 3 kB (calculated) |
+| Revocations that expire at the sender's next block, without a grant | The sender's window starts up to 5 s before the receiver's, with heartbeats and deferred pushes of 15 to 25 kB |
+| Projecting the usual inbound bytes from recent windows | Collectors change every 16 epochs, and the median follows four epochs late. The real overruns were in a role's first epochs |
+| Measuring the router's timeout, for rarer keepalives | It would save about 1 kB of a healthy window and 4 to 8 kB of a slow one (calculated). Both ends must know it, so it needs a new kind of lease |
+| A full node that lags on purpose, so that its window spans two epochs | It would satisfy the checker, and not the promise |
+
+## What still exceeds the cap
+
+**The cap does not hold by construction.** A node that has closed every account still receives 150 to 300 bytes a second: keepalives, first contacts, polls and leased parts.
+It closes about 10 kB below the cap, which lasts 35 to 65 s. An epoch that lasts longer than that after its busiest nodes have filled has overruns.
