@@ -6,6 +6,8 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import Timing
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
 
 LIMIT_BYTES = 77_000
 
@@ -91,3 +93,28 @@ def test_full_window_of_a_large_mesh_waits_for_the_default_block_of_the_others()
     assert not node.budget.try_spend(TrafficAccount.DECISION, 1000)
     node.advance_time(12, round_seconds=100)
     assert node.budget.try_spend(TrafficAccount.DECISION, 1000)
+
+
+def test_node_that_is_two_epochs_behind_ends_no_window_early(monkeypatch):
+    """Such a window would hold the pushes and votes of three epochs, and count as one."""
+    simulation, windows = Simulation(create_small_config(node_count=8)), []
+    check_traffic, host = simulation.monitor._check_traffic, simulation.hosts[7]
+
+    def record_window(owner, window):
+        windows.extend([window] if window and owner is host else [])
+        check_traffic(owner, window)
+
+    monkeypatch.setattr(simulation.monitor, "_check_traffic", record_window)
+    assert simulation.run_to_epoch(6)
+    epoch_seconds = (simulation.monitor.chain[6].time - simulation.monitor.chain[3].time) / 3
+    core, delays = host.process.core, iter([2.6 * epoch_seconds, 0.9 * epoch_seconds])
+    finalize_block = core._lifecycle.finalizer._finalize_block
+
+    def finalize_later(*values):
+        core.outbox.call_later(next(delays, 0), lambda: finalize_block(*values))
+
+    monkeypatch.setattr(core._lifecycle.finalizer, "_finalize_block", finalize_later)
+    monkeypatch.setattr(core.ledger, "record_claims", lambda *epochs: None)  # No poll tells it that it is behind.
+    assert simulation.run_to_epoch(14)
+    assert max(window.epoch_count for window in windows) > 1
+    assert all(window.mesh_epoch_count <= window.epoch_count + 1 for window in windows)

@@ -8,7 +8,6 @@ from loom_mesh.chain.records import Certificate
 from loom_mesh.membership.leaver import DepartureEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
-from loom_mesh.node.later_certificates import LaterCertificates
 from loom_mesh.node.network_upkeep import NetworkUpkeep
 from loom_mesh.node.pipeline import Pipeline
 from loom_mesh.node.registrar import Registrar
@@ -31,7 +30,6 @@ class Lifecycle:
         self._timers, self._network = Timers(services.outbox), NetworkUpkeep(services)
         self.finalizer = Finalizer(services, self._network, self._advance_tip)
         self._pipeline = Pipeline(services, signing, self.finalizer, late_credit)
-        self._later_certificates = LaterCertificates(services)
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self.is_leaving = False
         services.effects.subscribe(LedgerAdvanced, self._handle_entries)
@@ -113,14 +111,14 @@ class Lifecycle:
         services = self._services
         # After a suspension, several certificates wait in the socket's buffer, and the first looks on time.
         is_live &= self._signing.clock_jumps.take_jump_seconds() < 2 * services.local.timing.epoch_seconds
+        is_live &= not self._network.has_later_commit(tip.state.epoch)
         if is_live and self._was_live:
             services.estimator.record_epoch(services.progress.count_idle_seconds(), certificate.topic.index > 0)
         services.poller.close_epoch()
-        services.tip = tip
+        services.tip, self._was_live = tip, is_live
         services.progress.record_finalization(tip.state.epoch)
         services.update_local_state()
         local = services.local
-        self._was_live = is_live = not self._later_certificates.check_successor() and is_live
         services.outbox.record_event(
             "finalized",
             epoch=tip.state.epoch,

@@ -1,6 +1,6 @@
 """The routing table: for each message, the account of its credit, and its receivers with their sender classes."""
 
-from loom_mesh.chain.records import Certificate
+from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.exchange.channel import get_part_account, is_output_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, Chunk, ChunkAction, ChunkRequest
@@ -48,12 +48,13 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.node.consensus_accounts import get_certificate_account, get_proposal_account, get_vote_account
 from loom_mesh.node.late_credit import LateCredit
-from loom_mesh.node.later_certificates import EarlyCertificateReceived
 from loom_mesh.node.message_router import MessageRouter, create_receiver
+from loom_mesh.node.network_upkeep import LaterCommitReceived
 from loom_mesh.node.sender_classes import SenderClasses
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
 
+MAX_LAG_EPOCHS = 4  # A node that is further behind has learnt that from polls.
 POLLING, MEMBERSHIP = TrafficAccount.POLLING, TrafficAccount.MEMBERSHIP
 
 
@@ -72,8 +73,11 @@ def _add_consensus_routes(
     def compare_certificate(node_id: int, certificate: Certificate) -> None:
         peer, epoch_seconds = services.local.get_peer(node_id), services.local.timing.epoch_seconds
         services.forks.handle_comparison(peer, ChainComparison(certificate), epoch_seconds)
-        if certificate.topic.epoch == services.tip.state.epoch + 2:
-            services.outbox.emit(EarlyCertificateReceived(node_id, certificate))
+        if (
+            certificate.topic.kind == Kind.COMMIT
+            and 1 < certificate.topic.epoch - services.tip.state.epoch <= MAX_LAG_EPOCHS
+        ):
+            services.outbox.emit(LaterCommitReceived(certificate.topic.epoch))
 
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
     router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
