@@ -27,12 +27,22 @@ Only a late third leader saved the view. Whenever a proposal reaches nodes betwe
 | Faster phases shortened every timer | A view with a block lasts 4.5 phases instead of 3.5 |
 
 A silent leader among 1,100 nodes took 7.9 s with that single phase, from the quorum's delta to its block, against 3.3 to 4.6 s in healthy epochs, and causes no vote (S). The faster phases account for
-a part of that gain. The changes of the timers were not measured singly on a mesh; the last three have scripted tests.
+a part of that gain. The changes of the timers were not measured singly on a mesh; most have a scripted test in `tests/consensus/`.
 
-**Safety.** Every change only delays or hastens a timer of `Pacemaker`, which selects among the votes that `Voter` permits. No node proposes or votes before the parent's commit certificate.
+| Whole runs | Failed views | Median, 99th percentile, s |
+|---|---|---|
+| 64 nodes, 127 epochs, two seeds (S) | 3 epochs; 5 | 10.6, 17; 10.9, 19 |
+| 24 nodes, 287 epochs (S) | 7 | 10.5, 27. Slow epochs for a node that lagged, and omitted groups, caused the tail |
+| 4,000 nodes, 43 epochs (R) | 3, each ending in view 1 without an overrun | 21; the one that we read took 31 |
+
+In the simulated ones, the first leader was hostile or no node got a template from it. These runs precede the wait after a second block and the two changes of templates.
+
+**Safety.** A change of the views only delays or hastens a timer of `Pacemaker`, which selects among the votes that `Voter` permits. No node proposes a block or votes before the parent's commit certificate, and a template still needs a certificate on its parent.
+Continued commit votes repeat a signature that the log already holds.
 
 **Cost.** A hostile leader that times its template against the next proposal splits the votes for 1.5 phases. One that sends a template and withholds the proposal for an incomplete delta
-costs 4.5 phases instead of one.
+costs 4.5 phases instead of one. If a lock's commit can never form, the longer wait fills the windows: with the first commit certificate and the next lock dropped at 520 nodes,
+the epoch took 139 s, ended in view 4 and had 205 overruns (S, not compared with the old timers).
 
 ## Rejected without a measurement
 
@@ -55,6 +65,8 @@ Liveness held with 20% of 500 nodes stopped at once. Epochs without tasks, which
 | Those of the benchmark; two seeds | 13; 11 | 8 to 16 |
 | Public; they hoard roles, acknowledge and drop | 27 | 14 to 18 |
 | The same behind NAT, with false fast uplinks | 45 | 25 to 28, and 14 to 16 before the stop |
+
+**Not bounded:** from view 4 on, every cell still sends its voters to two or three drawn public nodes, and a node with two misses sends its heartbeat to two. Each range has other relays, so one gets about 36 voters per view.
 
 ## A bare quorum
 

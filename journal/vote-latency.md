@@ -29,7 +29,8 @@ milestones in turns: the copies that existed for robustness now also give resolu
 | 1,500 nodes, before | 2.0 + 2.1 | 2.0 + 2.4 | |
 | 1,100 nodes, after | 1.4 + 1.2 | 1.2 + 1.3 | With the [new broadcast](broadcast-trees.md) |
 
-With 4,000 real processes, the way up took 1.3 to 1.8 s per phase while the windows were light, and 2.2 s once a tenth of them were full (R, before the last step below).
+With 4,000 real processes and before the last step below, the way up took 2.0 to 3.0 s for prepare votes and 1.8 s for commit votes, and a whole phase 5 to 6 s (R, 30 epochs of one run).
+Those times start when 68% of the running nodes have voted, a little before a quorum has. Prepare votes follow the delta, so each further percent of them takes 0.1 s.
 
 ## Each step (M, 1 s)
 
@@ -65,6 +66,7 @@ votes of a cell's aggregator for 32 epochs; in a dispensable range it now gets o
 
 Attendances of 4,000 nodes missed 2% of the registry while the windows were light, and 14% once they filled (R). The misses were single nodes, not ranges, and the old schedule had them too.
 Heartbeats left at the commit certificate, when windows are fullest, and queued behind operations and parts. They now leave 0.6 phases later, with the priority of votes.
+Together with [the held messages of the budget](revocable-credit.md), attendances then missed 3 to 4%, about the share of stopped nodes that await their eviction (R).
 
 ## Smaller certificates: not built
 

@@ -13,10 +13,10 @@ from loom_mesh.chain.records import Aggregate, Block, Certificate, Kind, Topic, 
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import hash_manifest
-from loom_mesh.consensus.hotstuff import PARTIAL_TIMEOUT_GROUP
+from loom_mesh.consensus.partial_timeout import PARTIAL_TIMEOUT_GROUP
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.chunks import Chunk, ChunkRequest
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Contribution, Poll, PollReply, Proposal, decode_message
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.testbed.simulator.mesh import Mesh
@@ -231,6 +231,19 @@ def test_template_that_is_missing_after_the_whole_delta_ends_its_view_sooner_tha
         return mesh.scheduler.now - start_time
 
     assert measure_view_seconds(1) < measure_view_seconds(0.5)
+
+
+def test_heartbeat_leaves_in_the_next_traffic_window_ahead_of_operations(mesh):
+    block, process, heartbeats = mesh.create_block(0), mesh.host.process, []
+
+    def record_heartbeat(peer, payload, priority, **options):
+        if isinstance(message := decode_message(payload), Contribution) and message.topic.kind == Kind.HEARTBEAT:
+            heartbeats.append((process.endpoint.budget.epoch, priority))
+
+    mesh.deliver_messages(mesh.create_proposal(0, block))
+    process.endpoint.send_message = record_heartbeat
+    mesh.deliver_messages(mesh.create_certificate(Kind.COMMIT, 0, block))
+    assert set(heartbeats) == {(1, Priority.CONTROL)}
 
 
 def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
