@@ -1,5 +1,6 @@
 """A recent checkpoint and public peers, kept beside the key so that a node without its store finds the mesh again."""
 
+import bisect
 import contextlib
 import dataclasses
 import functools
@@ -75,7 +76,9 @@ class KnownMeshWriter:
         is_due = has_changed or now > self._write_time + MAX_AGE_SECONDS
         if not is_due or state.epoch <= (self._known.epoch if self._known else 0):
             return
-        keys = (key for key in state.peer_table.public_node_keys if key != book.key.transport_key)
+        own_key, public_keys = book.key.transport_key, state.peer_table.public_node_keys
+        index = bisect.bisect(public_keys, own_key)  # Otherwise all nodes would restart from the same peers.
+        keys = (key for key in public_keys[index:] + public_keys[:index] if key != own_key)
         peers = ((key, address) for key in keys if (address := self._endpoint.find_contact_address(key)))
         recent_peers = tuple(itertools.islice(peers, MAX_PEER_COUNT)) or (self._known.peers if self._known else ())
         self._known = KnownMesh(self._environment.rules.genesis.seed, state.epoch, state.block_hash, recent_peers)
