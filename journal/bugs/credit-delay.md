@@ -12,3 +12,7 @@ it. A lost claim waits four epochs for the next attempt.
 leaders in a row can crash or omit operations, and voters cannot refuse a block for that without halting. No fixed bound holds under faults.
 
 **Test.** `test_credit_arrives_within_five_epochs_although_leaders_crash` in `tests/membership/test_simulated_credit.py`, an expected failure.
+
+**Behind NAT.** A member behind a symmetric NAT whose group has no public collector waited eight epochs for two attempts that could not reach it. It now proves its tasks
+at once: of 528 credits, none took over five epochs, against 33 (simulated, 16 nodes, one seed). On three other seeds, 21 to 40 still did. Most of those that we read were tasks that
+such members had themselves finished up to nine epochs late. `test_members_that_reach_no_collector_get_all_credit` covers the first case.

@@ -35,7 +35,6 @@ Each has a strict expected failure.
 | Attack | Why no small change fixes it | Test file |
 |---|---|---|
 | Invalid aggregates of 400 senders cost a leader 5 s | A limit on all senders let attackers [empty the body](../adversarial-review.md) | `chain/test_hostile_declarations.py` |
-| Attendances and departures take most of a body | They keep the quorum alive, so a limit would trade joins for halts | The same |
 | An aggregator signs, but does not aggregate | A voter cannot tell which of its aggregators formed a certificate | `testbed/adversaries/test_remaining_attacks.py` |
 | A rate that is declared too high counts up to 1.5 times | The chain has no evidence of deliveries | The same |
 | An account draws four downloads ahead of newcomers | A server sees only its share of a download, so a smaller quota would also demote honest nodes | The same |

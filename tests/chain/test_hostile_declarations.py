@@ -110,7 +110,7 @@ def test_invalid_operations_of_many_senders_cost_a_leader_few_verifications(chai
     assert verify.call_count <= 100
 
 
-def test_attendances_and_departures_of_a_hostile_tenth_leave_half_of_a_body(create_chain, request):
+def test_attendances_and_departures_of_a_hostile_tenth_leave_half_of_a_body(create_chain):
     chain, generator, operations = create_chain(node_count=1000), random.Random(0), []
     node_ids = generator.sample(range(1000), 1000)
     leavers, absent, honest = node_ids[:80], node_ids[80:100], node_ids[100:]
@@ -120,8 +120,6 @@ def test_attendances_and_departures_of_a_hostile_tenth_leave_half_of_a_body(crea
     for index in range(3):  # Each cancels another miss, and omits scattered signers to lengthen its bitmap.
         operations.append(chain.create_attendance([*generator.sample(honest, 300), *absent[index + 1 :]]))
     body_bytes = len(msgspec.msgpack.encode(select_body(chain, operations)))
-    assert body_bytes <= chain.genesis.plan.body_bytes
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="they precede other operations"))
     assert body_bytes <= chain.genesis.plan.body_bytes / 2
 
 

@@ -4,13 +4,14 @@ from collections import Counter
 
 import msgspec
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import OperationGossip
+from loom_mesh.membership.pool import OperationPool
 from loom_mesh.membership.quotas import GUARANTEED_SHARE, TOTAL_QUOTA
 from loom_mesh.membership.routine_rate import READINESS_SHARE, TARGET_SHARE, RoutineRate, compute_routine_weight
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
@@ -195,3 +196,25 @@ def test_hostile_roots_fail_no_view_of_an_honest_leader_and_keep_no_operation_ou
     assert [chain[epoch].entry.block.view for epoch in honest_epochs] == [0] * len(honest_epochs)
     assert all(state.accounts[node].profile.prepared_epoch == 7 for node in range(24) if node not in attackers)
     assert simulation.monitor.records.violations == []
+
+
+def test_leader_of_a_later_view_names_no_operation_of_the_failing_epoch():
+    simulation = start_mesh(node_count=24, training_seconds=200)
+    simulation.advance_time(20)
+    membership, state = get_core(simulation, 0).membership, simulation.monitor.latest_state
+    presence = create_presence(simulation, 1, **asdict(state.accounts[1].profile) | {"prepared_epoch": 7})
+    deliver_operations(simulation, 1, 0, [presence])
+    simulation.advance_time(20)
+    assert simulation.monitor.latest_state is state and presence in membership.select_body(state.epoch + 1)
+    membership.handle_view(1)
+    assert presence not in membership.select_body(state.epoch + 1)
+
+
+def test_operations_that_have_not_spread_take_a_bounded_part_of_an_outline():
+    simulation, pool = start_mesh(node_count=8), OperationPool()
+    local = get_core(simulation, 0).local
+    presences = [create_presence(simulation, node, prepared_epoch=7) for node in range(8)]
+    for index, presence in enumerate(presences[3:]):
+        pool.add_operation(bytes([index]), presence)
+    body = pool.select_body(local.rules, local.state, (), presences[:3], 2 * len(msgspec.msgpack.encode(presences[0])))
+    assert len(body) == 5 and set(body) > set(presences[:3])

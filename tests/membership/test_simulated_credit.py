@@ -4,6 +4,7 @@ from loom_mesh.chain import credit
 from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import LateProof, list_merged_groups
+from loom_mesh.membership import pool
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -151,3 +152,14 @@ def test_member_keeps_earning_credit_with_few_proofs_after_a_load_spike():
     bodies = (item.entry.body for item in simulation.monitor.chain.values())
     assert simulation.get_credit(host) >= 35
     assert sum(isinstance(operation, LateProof) for body in bodies for operation in body) <= 3
+
+
+@pytest.mark.parametrize("period_epochs", [12], indirect=True)
+def test_leaver_of_a_large_mesh_sends_one_proof_after_its_last_task(period_epochs, monkeypatch):
+    monkeypatch.setattr(pool, "count_period_epochs", credit.count_period_epochs)
+    simulation = start_mesh({}, node_count=10)
+    simulation.request_leave(simulation.hosts[0])
+    assert simulation.run_until(lambda: not simulation.hosts[0].process)
+    operations = [operation for block in simulation.monitor.chain.values() for operation in block.entry.body]
+    proofs = [operation for operation in operations if isinstance(operation, LateProof)]
+    assert 0 < len(proofs) <= 2  # Its tasks can lie in two rows of the table of open credit.

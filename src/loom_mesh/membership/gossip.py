@@ -124,11 +124,14 @@ class OperationGossip:
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
         self._routine_bytes = self._surplus_request_count = 0
+        self._finalization_time = outbox.time()
+        self.has_failed_view = False  # In the open epoch. Full relays may then have dropped its operations.
         self.routine_rate = RoutineRate(local.plan.body_bytes)
 
     def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
         self._local, self._pending, now = local, None, self._outbox.time()
+        self._finalization_time, self.has_failed_view = now, False
         self.routine_rate.record_epoch(self._routine_bytes, self._quotas.count_bytes(), len(local.state.registry))
         self._quotas = Quotas(local.plan.body_bytes)
         if has_failed_round:
@@ -164,6 +167,8 @@ class OperationGossip:
         timing, is_small, now = self._local.timing, needs_prompt_credit(self._local.state), self._outbox.time()
         max_age = (PROMPT_SPREAD_EPOCHS if is_small else MAX_SPREAD_EPOCHS) * timing.epoch_seconds
         age = min(max_age, 2 * self._get_phase_seconds())
+        if self.has_failed_view and not is_small:
+            age = max(age, now - self._finalization_time)
         urgent_age = 0 if is_small else min(max_age, self._get_phase_seconds() - 2 * timing.hop_seconds)
         items = self._forwarded.values()
         return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]

@@ -1,0 +1,42 @@
+# The size of a body, and bursts of presences
+
+**S**: simulated. **R**: 4,000 real processes. **C**: calculated.
+
+## Does a body keep up?
+
+`benchmarks/churn.py` ran 100 nodes for 192 epochs, with 63 restarts and six bans (S). Scaled to 4,000 nodes, a departure needs 277 bytes. Receipts, attendances, evidence and
+the joins of banned attackers add 1,320 per block. That makes 2,500 bytes for epochs of 13 s, 3,150 for 20 s and 3,600 for 25 s (C). A body held 2,760, and 5% of that is lost to
+hostile leaders and packing. Beyond about 18 s, returning nodes would have waited without bound, since joins precede them.
+
+| Option | Outcome |
+|---|---|
+| **3,700 bytes** | Chosen. The byte table counts a body as three quarters full; counting it whole would refuse a payload of 6 kB |
+| One signature for a `Join` and its admission | 50 of 324 bytes. The admission id derives from that signature, so it was not built |
+| A leaver proves its tasks once, after the last | Built. It had sent about three proofs of 122 bytes |
+| One receipt per collector and attempt, and the second collector waits | Built; not yet measured. Blocks had 5.5 receipts, of which two were a period's first (R) |
+
+Blocks 20 to 43 of a real run with epochs of 21 s held 2.7 kB on average: 1,150 bytes of joins, 850 of receipts, 430 of presences, 200 of proofs and 170 of attendances. A quarter of them were full.
+Longer epochs than about 25 s still overfill the bodies.
+
+## The burst of presences
+
+Once full windows dropped heartbeats, attendances missed 15 to 35% of the nodes. Presences then filled every quota: full relays sent 12 kB of them per window, and the run collapsed (R).
+
+| Cause | Change |
+|---|---|
+| One miss exempted a pending change of profile from its rate limit, and made it urgent | Only three misses do |
+| Every node with three misses sent one, although the next attendance clears most | About 16 are drawn per epoch. From five misses on, all send |
+| From epochs of 21 s on, nodes expected witnesses, and so sent at two misses | Above 200 nodes, witnesses need longer epochs: 104 s from 500 on. Churn leaves a tenth of the registry absent only then (C) |
+| Each epoch had two or three attendances of 250 to 550 bytes | The roots submit further apart. A long one that only cancels misses must clear a suspect |
+| A leader named waiting presences that nobody else held | Those travel in the outline, up to half a hop's bytes |
+
+These were found by reading the code beside the run's ledger, and changed together with the causes of the lost heartbeats. The next run had 1 to 18 presences per block, and missed under 5% of the nodes.
+
+**Cost.** Attackers that miss heartbeats on purpose can make an honest suspect wait until its fifth miss. That leaves seven blocks for its `Presence` instead of nine.
+
+Hostile attendances and departures used to take most of a body at 1,000 nodes. With the larger body, and without the attendances that clear no suspect, they take under half.
+Attackers that collect three misses first can still get theirs included.
+
+## Open
+
+Only 60% of the blocks counted misses, because attendances arrive unevenly and a leader takes the latest (R). An eviction therefore takes about 20 epochs, not twelve.
