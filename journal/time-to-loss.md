@@ -31,6 +31,17 @@ It understates what the payload gains with many groups, and overstates the cost 
 and short tasks, and the search lowers a payload only under a daily limit. **Extrapolated** for the 1.3B run: 1,300 times the parameters,
 6,000 times `D`, 94 groups, a BPE vocabulary, and one local step.
 
+**Eras.** Those runs had eras of 256 epochs or more, so the forecast was 4 to 14% too optimistic for the default of 128. The multiple now has the factor
+`1 + 0.2 B / (payload per parameter * era epochs)`, relative to its value at 256. That constant was fitted on these runs with eras of 128. It adds 5% to the days below,
+and a fifth under a daily limit.
+
+| Groups, payload, task tokens, epochs | Measured `S` | Model before | After |
+|---|---|---|---|
+| 4, 8 kB, 2,048, 640 | 1.65 | 1.76 | 1.62 |
+| 12, 12 kB, 3,072, 1,200 | 4.10 | 4.22 | 3.97 |
+| 20, 6 kB, 3,328, 384 | 2.84 | 3.21 | 2.87 |
+| 64, 6 kB, 3,328, 840 | 6.13 | 7.00 | 6.27 |
+
 ## Decision
 
 `loom init` tries payloads and least task durations on a geometric grid, forecasts each pair, and stores its choice as

@@ -25,25 +25,30 @@ def forecast_large_run(directory, node_count, tokens_per_second=5000, settings=N
     return config, plan, estimate_run(config, plan, tokens_per_second)
 
 
-# Runs of the 1M model without a network, from journal/time-to-loss.md. The last three were not used for the fit.
+# Runs of the 1M model without a network, from journal/time-to-loss.md.
 @pytest.mark.parametrize(
-    ("group_count", "payload_bytes", "task_token_count", "epoch_count", "speedup"),
+    ("group_count", "payload_bytes", "task_token_count", "epoch_count", "era_epochs", "speedup"),
     [
-        (3, 8000, 2560, 1000, 1.45),
-        (3, 4000, 2560, 1000, 1.16),
-        (3, 16_000, 2560, 1000, 1.68),
-        (6, 8000, 2560, 1000, 2.43),
-        (12, 8000, 3072, 1200, 3.81),
-        (64, 8000, 512, 1600, 14.0),
-        (64, 8000, 3200, 620, 7.55),
-        (12, 12_000, 3072, 1200, 4.44),
-        (12, 4000, 2048, 2400, 3.31),
-        (64, 12_000, 3200, 620, 8.94),
+        (3, 8000, 2560, 1000, 256, 1.45),
+        (3, 4000, 2560, 1000, 256, 1.16),
+        (3, 16_000, 2560, 1000, 256, 1.68),
+        (6, 8000, 2560, 1000, 256, 2.43),
+        (12, 8000, 3072, 1200, 256, 3.81),
+        (64, 8000, 512, 1600, 256, 14.0),
+        (64, 8000, 3200, 620, 256, 7.55),
+        (12, 12_000, 3072, 1200, 256, 4.44),
+        (12, 4000, 2048, 2400, 256, 3.31),
+        (64, 12_000, 3200, 620, 256, 8.94),
+        (4, 8000, 2048, 640, 128, 1.65),
+        (20, 6000, 3328, 384, 128, 2.84),
+        (64, 6000, 3328, 840, 128, 6.13),
     ],
 )
-def test_learner_model_matches_measured_speedups(group_count, payload_bytes, task_token_count, epoch_count, speedup):
+def test_learner_model_matches_measured_speedups(
+    group_count, payload_bytes, task_token_count, epoch_count, era_epochs, speedup
+):
     target_count = speedup * task_token_count * epoch_count
-    ratio = estimate_token_ratio(group_count, task_token_count, payload_bytes / 1_016_960, target_count)
+    ratio = estimate_token_ratio(group_count, task_token_count, payload_bytes / 1_016_960, era_epochs, target_count)
     assert group_count / ratio == pytest.approx(speedup, rel=0.1)
 
 

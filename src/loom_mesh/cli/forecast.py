@@ -109,7 +109,8 @@ def estimate_run(
         epoch_limits=limits,
         assigned_token_count=token_count * plan.group_count,
         tokens_per_epoch=trained_count * plan.group_count,
-        target_token_count=target_count * estimate_token_ratio(plan.group_count, trained_count, density, target_count),
+        target_token_count=target_count
+        * estimate_token_ratio(plan.group_count, trained_count, density, config.mesh.era_epochs, target_count),
         typical_bytes_per_epoch=2 * plan.roofline_epoch_seconds * uplink,
         downlink_bytes_per_second=downlink,
     )

@@ -14,6 +14,8 @@ TARGET_TOKENS_PER_PARAMETER = 100e9 / 1.3e9  # The target is the loss of one tun
 BASE_COST, GROUP_COST, BATCH_COST = 1.1, 0.335, 0.09
 # Payload bytes per parameter: those of the fit, and those at which the mesh needs twice the tokens of an unlimited one.
 REFERENCE_DENSITY, HALF_EFFICIENCY_DENSITY = 8000 / 1_016_960, 2800 / 1_016_960
+# The eras of the fit, and the payload bytes per parameter and era at which the resets double the tokens.
+REFERENCE_ERA_EPOCHS, RESET_DENSITY = 256, 0.2
 
 MAX_CPU_PARAMETER_COUNT = 50_000_000
 CPU_SECONDS_PER_PARAMETER = 45e-9  # The sketch and the delta, on one core.
@@ -30,13 +32,16 @@ def count_target_tokens(model: ModelConfig) -> float:
     return TARGET_TOKENS_PER_PARAMETER * model.parameter_count
 
 
-def estimate_token_ratio(group_count: int, task_token_count: float, density: float, target_token_count: float) -> float:
+def estimate_token_ratio(
+    group_count: int, task_token_count: float, density: float, era_epochs: int, target_token_count: float
+) -> float:
     """Return the tokens of all groups over the `target_token_count` that one node needs for the same loss.
 
     `density` is the payload's bytes per parameter. The batch that still helps grows with the root of the run's length.
     """
     batch_ratio = group_count * task_token_count / math.sqrt(target_token_count)
     cost = BASE_COST + GROUP_COST * math.sqrt(group_count) + BATCH_COST * batch_ratio
+    cost *= (density + RESET_DENSITY / era_epochs) / (density + RESET_DENSITY / REFERENCE_ERA_EPOCHS)
     return cost * (1 + HALF_EFFICIENCY_DENSITY / density) / (1 + HALF_EFFICIENCY_DENSITY / REFERENCE_DENSITY)
 
 
