@@ -102,6 +102,18 @@ def test_backends_and_threads_give_the_same_checkpoint(model, monkeypatch):
     assert len({encode_checkpoint(item, train_model(item, create_settings(3, 1), 5)[-1]) for item in learners}) == 1
 
 
+def test_larger_vocabulary_gives_the_output_layer_larger_steps():
+    def measure_relative_step(vocabulary_size):
+        learner = create_learner(model=replace(TINY_MODEL, vocabulary_size=vocabulary_size), depth=1, warmup_epochs=1)
+        initial = learner.create_initial_checkpoint()
+        checkpoint = run_epoch(learner, initial, create_settings(1, payload_bytes=400_000))[0]
+        before, after = learner.get_weights(initial), learner.get_weights(checkpoint)
+        head_step, layer_step = ((after[name] - before[name]).std() for name in ("head", "layers.0.down"))
+        return head_step / layer_step
+
+    assert measure_relative_step(4096) > 1.25 * measure_relative_step(256)
+
+
 def test_checkpoint_has_the_recorded_digest():
     learner = create_learner(depth=3)
     data = encode_checkpoint(learner, train_model(learner, create_settings(4, 2), 17)[-1])
