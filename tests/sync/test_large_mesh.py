@@ -7,13 +7,15 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Priority
-from loom_mesh.network.messages import CustodyQuery
+from loom_mesh.network.messages import CustodyQuery, Poll
 from loom_mesh.overlay.effects import Outbox, SendMessage
 from loom_mesh.storage import layout
 from loom_mesh.sync import server_roles
+from loom_mesh.sync.catch_up.weights import COMPRESSED_SNAPSHOT_SHARE
 from loom_mesh.sync.history import handover, replicas
 from loom_mesh.sync.history.inventory import EpochSet
 from loom_mesh.sync.history.scarcity import REPAIR_VOTER_SHARE, find_scarce_epochs
+from loom_mesh.sync.recency.poller import NEIGHBOR_ROUND_COUNT
 from loom_mesh.sync.streams import Stream
 from tests.sync.test_handover import admit_newcomers, count_min_delta_holders, stop_hosts
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
@@ -66,10 +68,22 @@ def test_quota_of_a_voter_ends_at_a_server_whose_usual_window_is_full(
 
 def test_newcomer_skips_entries_that_outweigh_a_state():
     simulation = start_mesh(24, checkpoint_bytes=132_000)
-    layout = simulation.hosts[0].process.core.archive.layout
-    assert 26 * layout.delta_bytes < 0.6 * 132_000
+    delta_bytes = simulation.genesis.plan.exchange.delta_bytes
+    assert 26 * delta_bytes < COMPRESSED_SNAPSHOT_SHARE * 132_000
     assert wait_for_registration(simulation, joiner := simulation.admit_host())
     assert list_event_epochs(simulation, joiner, "skipped")
+
+
+def test_single_polls_of_a_slow_epoch_go_to_neighbors(sent_messages):
+    simulation = start_mesh(8, node_count=12)
+    poller = simulation.hosts[0].process.core.services.poller
+    poller.neighbors, poller._round_count = poller.neighbors[:1], 0
+    poller._confirmations.clear()
+    sent_messages.clear()
+    for _ in range(NEIGHBOR_ROUND_COUNT):
+        poller._poll_peers(1)
+    receivers = [peer for item in sent_messages if isinstance(item.message, Poll) for peer in item.receivers]
+    assert receivers == poller.neighbors * NEIGHBOR_ROUND_COUNT != []
 
 
 def test_epochs_are_scarce_once_half_of_the_registry_has_lost_or_missed_them():
@@ -102,6 +116,16 @@ def test_extra_holder_repairs_old_epochs_only_once_their_voters_are_few(monkeypa
     for _ in range(4):
         assert wait_for_registration(simulation, simulation.admit_host())
     assert simulation.run_until(lambda: has_delta(simulation, joiner, 1))
+
+
+def test_member_with_an_empty_disk_does_not_fetch_the_epochs_that_it_has_skipped(monkeypatch, restart_with_empty_disk):
+    monkeypatch.setattr(replicas, "REPLICA_COUNT", 0)
+    simulation = start_mesh(24, node_count=5)
+    restart_with_empty_disk(simulation, host := simulation.hosts[0])
+    assert wait_for_registration(simulation, host)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 24)
+    (skipped_epoch,) = list_event_epochs(simulation, host, "skipped")
+    assert not any(has_delta(simulation, host, epoch) for epoch in range(8, skipped_epoch))
 
 
 def test_leaver_asks_no_peer_about_epochs_that_many_voters_hold(sent_messages):

@@ -235,7 +235,8 @@ class SyncServer:
     def _get_urgent_priority(self, key: ChunkKey) -> Priority:
         """With one group no sketch travels, so votes fill the links and would starve any lower priority."""
         if self._serves_only_spare_bytes():
-            return Priority.BULK if key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS else Priority.BACKGROUND
+            is_recent = key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS
+            return Priority.BULK if is_recent and key.stream in (Stream.ENTRY, Stream.DELTA) else Priority.BACKGROUND
         is_control = key.stream == Stream.ENTRY or self._state.assignments[0].era.group_count == 1
         return Priority.CONTROL if is_control else Priority.BULK
 

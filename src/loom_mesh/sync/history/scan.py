@@ -89,7 +89,8 @@ def iterate_holdings(
     yield from (Holding(epochs, Content.INTACT_DELTAS) for epochs in assigned)
     node_id = state.find_node_id(holder.transport_key)
     presence_epoch = state.epoch if node_id is None else state.accounts[node_id].presence_epoch
-    retention_start = max(presence_epoch, retention_start)
+    # After a lost store, the account still has its old `presence_epoch`. A large mesh has the extra holders instead.
+    retention_start = max(presence_epoch, retention_start, first_epoch * layout.has_extra_holders(len(state.registry)))
     for epochs in reversed(others):
         if epochs.start > retention_start or layout.find_segment_start(epochs.start) >= first_epoch:
             yield Holding(epochs, Content.INTACT_DELTAS if epochs.start > retention_start else Content.ENTRIES)
