@@ -15,7 +15,8 @@ The final checks of 512 nodes already took 8 minutes.
 | Nodes, with their instrumentation (1 to 2%) | | 18 | |
 
 **The nodes are now the limit.** At 0.25 s each they leave a compression of about 4, and 5% of their time is spent waiting for a
-core although only 3.3 of 8 are busy: they all handle a certificate within a few milliseconds.
+core although only 3.3 of 8 are busy: they all handle a certificate within a few milliseconds. The worst machines waited 30 to 80%
+of the time. On those that we read, the hypervisor had taken up to four cores, which the log now shows.
 
 ## Tasks
 
@@ -69,7 +70,8 @@ Machines used to start their clocks independently, up to 0.2 s apart, which the 
 | Collection | The first machine downloads the histories and checks them while the others replay | Nothing to copy by hand |
 
 Checking each machine's windows on that machine was not built. Renewals depend on the events of all machines, so it needs a second
-round and a second implementation of the checker. The central one is linear, and needs about 2 minutes and 4 GB for 750 epochs (calculated).
+round and a second implementation of the checker. The central one is linear, and needs about 150 s and 4 GB for 750 epochs (calculated from 43 real blocks:
+20 s to decode, 45 for the chain, 50 for the windows and 35 for the rest). The chain is built from the first machine's own entries while the others download.
 At 10,000 nodes it would be the limit.
 
 A run that stops early cannot freeze its mesh, because nodes restore deltas from each other. The nodes keep running, but their events

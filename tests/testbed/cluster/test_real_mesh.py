@@ -42,6 +42,7 @@ from loom_mesh.testbed.checker.history import (
     WindowStarted,
     read_history,
 )
+from loom_mesh.testbed.checker.recorded_chain import build_chain
 from loom_mesh.testbed.checker.report import build_report, list_failures
 from loom_mesh.testbed.cluster import node_image
 from loom_mesh.testbed.cluster.final_checks import inspection
@@ -150,7 +151,9 @@ def test_history_of_another_release_is_refused(history):
 def test_record_with_a_forged_certificate_breaks_p1(history):
     first, *_, last = (fetched.entry for fetched in history.select_all(EntryFetched))
     forged = replace(last, certificate=replace(last.certificate, aggregate=first.certificate.aggregate))
-    assert "P1" in list_broken_promises(replace_last(history, EntryFetched, entry=forged))
+    altered = replace_last(history, EntryFetched, entry=forged)
+    assert "P1" in list_broken_promises(altered)
+    assert build_chain(altered, prefix=build_chain(history)).errors == build_chain(altered).errors
 
 
 @pytest.mark.parametrize(

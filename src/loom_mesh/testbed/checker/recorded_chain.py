@@ -21,13 +21,17 @@ class RecordedChain:
         return len(self.entries)
 
 
-def build_chain(history: History) -> RecordedChain:
+def build_chain(history: History, prefix: RecordedChain | None = None) -> RecordedChain:
+    """`prefix` is the chain of a part of `history`. Its entries are not verified again."""
     rules = ChainRules(history.genesis)
-    chain = RecordedChain([rules.create_initial_state()], [], [], {0: 0.0})
+    states, entries = (prefix.states, prefix.entries) if prefix else ([rules.create_initial_state()], [])
+    chain = RecordedChain(list(states), list(entries), [], {0: 0.0})
     distinct = {(fetched.epoch, fetched.entry): fetched for fetched in history.select_honest(EntryFetched)}
     for fetched in sorted(distinct.values(), key=lambda item: item.epoch):
         if fetched.epoch > chain.last_epoch + 1:
             break
+        if fetched.entry in chain.entries[fetched.epoch - 1 : fetched.epoch]:
+            continue
         try:
             rules.verify_entry(chain.states[fetched.epoch - 1], fetched.entry)
         except ChainError as error:

@@ -53,9 +53,11 @@ MAX_CPU_WAIT_SHARE = 0.05  # Above this, the machines distort the times of a run
 RESOURCE_NAMES = ("private_bytes", "python_block_count", "task_count", "thread_count", "descriptor_count")
 
 
-def build_report(history: History, wait_for_replays: Callable[[], Iterable[Observation]] = tuple) -> Report:
+def build_report(
+    history: History, wait_for_replays: Callable[[], Iterable[Observation]] = tuple, prefix: RecordedChain | None = None
+) -> Report:
     """`wait_for_replays` returns the last observations of machines that are still replaying. It is called late."""
-    chain = build_chain(history)
+    chain = build_chain(history, prefix)
     pauses, windows = replay_history(history, chain)
     violations = {
         "P1": list(promises.check_durability(history, chain)),

@@ -22,7 +22,9 @@ from loom_mesh.testbed.checker.history import (
     Observation,
     WeightsEvaluated,
     decode_compressed_lines,
+    read_history,
 )
+from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
 from loom_mesh.testbed.checker.report import Report, build_report
 from loom_mesh.testbed.cluster.final_checks.published_files import PublishedFiles, serve_files
 from loom_mesh.testbed.cluster.final_checks.replay import ReplayedUpdate, ShareRecords, compare_updates, replay_groups
@@ -58,6 +60,7 @@ class Inspection:
         self._wait_until, self._core_count, self._index = wait_until, core_count, image.network.machine_index
         self._share: Share | None = None
         self._records: ShareRecords | None = None
+        self._own_chain: RecordedChain | None = None
 
     def probe_nodes(self) -> None:
         """Ask the nodes for what P1 promises, and for the records that this machine replays."""
@@ -65,6 +68,8 @@ class Inspection:
         self._progress.local.phase = Phase.SETTLED
         source, self._share = self._probe_holdings(), self._select_share()
         self._records = self._download_records(source, self._share) if source and self._share else None
+        if self._network.machine_count > 1 and not (self._index or self._share):  # The others download meanwhile.
+            self._own_chain = build_chain(read_history([self._history.path]))
 
     def finish_run(self, output_directory: Path) -> Report | None:
         """Stop the nodes and replay. Return the report on the first of several machines."""
@@ -192,4 +197,4 @@ class Inspection:
         self._log.log_event("collecting the histories")
         history = History(collect_observations(HISTORY_NAME, "wb"))
         self._log.log_event(f"checking {len(history.observations):,} observations")
-        return build_report(history, wait_for_replays)
+        return build_report(history, wait_for_replays, self._own_chain)
