@@ -93,7 +93,7 @@ class NodeImage:
         learner.apply_delta(base, task.settings, merge_sketches(learner, task.settings, {0: update.slices}))
         return round(task_seconds, 3)
 
-    def run_node(self, slot: int, options: NodeOptions) -> None:
+    def run_node(self, slot: int, options: NodeOptions, start_counters: Counters) -> None:
         """Run the ordinary node runtime in this forked process."""
         name, history, population = options.name or "", self.history, self.population
         _redirect_output(options)
@@ -106,7 +106,7 @@ class NodeImage:
                 core = create_hostile_core(settings, environment, adversary)
             else:
                 core = NodeCore(settings, environment)
-                self._observe_messages(slot, core, environment)
+                self._observe_messages(core, environment, start_counters)
             history.append_observation(NodeLoaded(history.get_time(), name, core.tip.state.epoch))
             return core
 
@@ -124,8 +124,8 @@ class NodeImage:
                 options = dataclasses.replace(options, data_location=url, device="cpu", thread_count=1)
             run_node(options, components)
 
-    def _observe_messages(self, slot: int, core: NodeCore, environment: Environment) -> None:
-        itemizer = self._itemizer = WindowItemizer(core, self.network.read_counters(slot))
+    def _observe_messages(self, core: NodeCore, environment: Environment, start_counters: Counters) -> None:
+        itemizer = self._itemizer = WindowItemizer(core, start_counters)
         cast(ObservedEndpoint, environment.transport).on_datagram_sent = itemizer.record_sent_datagram
         handle_message = core.handle_message
 

@@ -99,7 +99,7 @@ class Supervisor:
         started = NodeStarted(now, node.name, slot, node.generation, node.is_hostile, disk, counters)
         self._history.append_observation(started)
         self._network.state.ports[slot] = port
-        node.process = fork_process(lambda: self._image.run_node(slot, options))
+        node.process = fork_process(lambda: self._image.run_node(slot, options, counters))
 
     def _get_advertised_address(self, name: str) -> Address | None:
         population = self._population
