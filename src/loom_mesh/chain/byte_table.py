@@ -13,6 +13,7 @@ OPERATION_FACTOR = 1.1  # A usual body is three quarters full, and headers and a
 OWN_VOTE_COPY_COUNT = 3
 UPKEEP_BYTES = 4000  # Attestations, claims, keepalives and a few new paths.
 UPKEEP_BYTES_PER_PEER = 250  # Bounds that in a small mesh.
+DIRECTORY_BYTES = 4000  # The lookups, polls and first contacts at a public node.
 RETRY_BYTES = 12_000  # The repeated votes, queries, polls and new paths of a slow epoch.
 FAILED_VIEW_COUNT = 2  # They are funded besides the timeout and the default block.
 # The busiest role.
