@@ -19,6 +19,7 @@ Four nodes with four local steps; the variants ran side by side, three times:
 | The same, with `malloc_trim` after each task instead | 70, 76, 76 | 734, 793, 1,012 |
 
 Trimming costs 16-35% more CPU, and large tests run out of cores before they run out of memory.
+A collection takes 12 ms at a registry of 4,000, so short epochs now [collect less often](node-cpu.md).
 
 ## Event loop delay
 
