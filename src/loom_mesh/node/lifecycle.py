@@ -110,7 +110,7 @@ class Lifecycle:
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
         services = self._services
         # After a suspension, several certificates wait in the socket's buffer, and the first looks on time.
-        is_live &= self._signing.clock_jumps.take_jump_seconds() < 2 * services.local.timing.epoch_seconds
+        is_live &= self._signing.clock_jumps.take_jump_seconds() < services.local.timing.epoch_seconds / 2
         is_live &= not self._network.has_later_commit(tip.state.epoch)
         if is_live and self._was_live:
             services.estimator.record_epoch(services.progress.count_idle_seconds(), certificate.topic.index > 0)

@@ -31,6 +31,15 @@ def count_role_bytes(local: LocalState, exchange: EpochExchange | None) -> int |
     return byte_count + int(MERGES_PER_WINDOW * exchange.schedule.count_traffic(node_id).inbound_bytes)
 
 
+def is_indispensable(local: LocalState) -> bool:
+    """Return whether a quorum needs a large range that this node aggregates. Its few aggregators fill together."""
+    state = local.state
+    if local.node_id is None or len(state.registry) < MIN_NODE_COUNT:
+        return False
+    tree = create_vote_tree(state, state.registry, local.plan.uplink_bytes_per_second)
+    return any(item.children and not tree.is_dispensable(item) for item, _ in tree.roles.get(local.node_id, ()))
+
+
 def _count_collected_roles(exchange: EpochExchange, node_id: int) -> int:
     schedule, assignment = exchange.schedule, exchange.assignment
     ranks, roles = set(schedule.list_usual_ranks(assignment.epoch)), range(assignment.era.exchange.topology.role_count)
