@@ -218,3 +218,23 @@ def test_operations_that_have_not_spread_take_a_bounded_part_of_an_outline():
         pool.add_operation(bytes([index]), presence)
     body = pool.select_body(local.rules, local.state, (), presences[:3], 2 * len(msgspec.msgpack.encode(presences[0])))
     assert len(body) == 5 and set(body) > set(presences[:3])
+
+
+def test_operation_that_waits_for_room_in_a_body_travels_once(monkeypatch):
+    simulation, counts, push_operation = start_mesh(node_count=24), Counter(), OperationGossip._push_operation
+    presence, select_body = create_presence(simulation, 5, prepared_epoch=7), OperationGossip.select_body
+
+    def count_copies(gossip, item, node_ids, *arguments):
+        counts.update(set(node_ids) - item.holders if item.operation == presence else ())
+        push_operation(gossip, item, node_ids, *arguments)
+
+    def omit_presences(*arguments):
+        return tuple(item for item in select_body(*arguments) if not isinstance(item, Presence))
+
+    monkeypatch.setattr(OperationGossip, "_push_operation", count_copies)
+    with monkeypatch.context() as patch:
+        patch.setattr(OperationGossip, "select_body", omit_presences)
+        get_core(simulation, 5).membership.submit_operations([presence])
+        assert simulation.run_to_epoch(11)
+    assert simulation.run_to_epoch(14) and counts.total() <= 1.4 * 24
+    assert any(presence in block.entry.body for block in simulation.monitor.chain.values())

@@ -61,6 +61,7 @@ from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
 
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
+MAX_PENDING_EPOCHS = 12
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.35  # Pushes and replies end at this multiple of one body for each planned child.
 REQUEST_TIMEOUT_HOPS = 4
@@ -93,7 +94,7 @@ class _Pending(NamedTuple):
 
 
 def count_duplicate_epochs(state: ChainState) -> int:
-    """After this many blocks, a second copy of an operation is a repetition and spreads again."""
+    """After this many blocks, a new version of an operation spreads. In a small mesh, a second copy does too."""
     return 2 if needs_prompt_credit(state) else 3
 
 
@@ -139,14 +140,22 @@ class OperationGossip:
                 if not isinstance(item.operation, RemovalOperation):
                     item.epoch += 1
                     self._charge_quotas(item)
-        first_epoch = local.state.epoch - count_duplicate_epochs(local.state)
-        self._forwarded = {key: item for key, item in self._forwarded.items() if item.epoch >= first_epoch}
+        self._forwarded = self._select_retained_items()
         self._waiting.handle_finalization()
         self._pending, self._uploaded_bytes, self._routine_bytes, self._surplus_request_count = None, 0, 0, 0
         self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
         self._forgers.clear()
         self._offer_counts.clear()
         self._reordering_counts.clear()
+
+    def _select_retained_items(self) -> dict[bytes, _Forwarded]:
+        """An operation that waits for room in a body stays, so that its repetitions do not spread again."""
+        state, items = self._local.state, self._forwarded
+        old_ids = {key for key, item in items.items() if state.epoch > item.epoch + count_duplicate_epochs(state)}
+        if old_ids and not needs_prompt_credit(state):
+            pending_ids = old_ids & self._get_pending().operation_ids
+            old_ids -= {key for key in pending_ids if state.epoch <= items[key].epoch + MAX_PENDING_EPOCHS}
+        return {key: item for key, item in items.items() if key not in old_ids}
 
     def reconsider_operations(self) -> None:
         """The pending state or the quota has changed. Forward the waiting operations that fit now, in a drawn order."""
@@ -280,7 +289,8 @@ class OperationGossip:
             return True
         local, operation_id = self._local, hash_encoded_operation(data := msgspec.msgpack.encode(operation))
         known, sender = self._forwarded.get(operation_id), local.state.find_node_id(sender_key)
-        if known and local.state.epoch < known.epoch + count_duplicate_epochs(local.state):
+        is_recent = known and local.state.epoch < known.epoch + count_duplicate_epochs(local.state)
+        if known and (is_recent or not needs_prompt_credit(local.state)):
             self._record_duplicate(known, sender)
         elif not self._has_recent_version(operation):
             state, is_climbing = self._get_pending_state(), not self._is_above(sender)
@@ -334,9 +344,11 @@ class OperationGossip:
         if not isinstance(operation, Presence | Receipt | Attendance):
             return False
         epoch, subject = self._local.state.epoch - count_duplicate_epochs(self._local.state), get_subject(operation)
-        recent = [item.operation for item in self._list_pending_items() if item.epoch > epoch]
+        state = self._get_pending_state()
+        can_wait = not (needs_prompt_credit(state) or classify_operation(state, operation) == SUSPECT_CLASS)
+        recent = [item.operation for item in self._list_pending_items() if can_wait or item.epoch > epoch]
         if isinstance(operation, Attendance):
-            state, coverage = self._get_pending_state(), measure_coverage(operation)
+            coverage = measure_coverage(operation)
             rivals = (item for item in recent if isinstance(item, Attendance) and item.epoch == operation.epoch)
             is_best = can_count_misses(state, operation) and all(measure_coverage(item) <= coverage for item in rivals)
             return not (is_best or is_worth_clearing(state, self._get_pending().editor, operation))

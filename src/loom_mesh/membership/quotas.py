@@ -13,7 +13,6 @@ from loom_mesh.overlay.neighbors import Neighbors
 GUARANTEED_SHARE = 1 / 8  # Of a quota, for each class. The operation that exceeds it still passes.
 # In bodies. Under overload, the roots then decide most of what all nodes hold.
 TOTAL_QUOTA, ROOTS_CLIMBING_QUOTA, MIN_CLIMBING_QUOTA = 1.0, 1.0, 1 / 6
-HONEST_ROOT_COUNT = 2
 SUSPECT_CLASS, REDUNDANT_CLASS = "suspect", "redundant"  # Of presences.
 
 RemovalOperation = Attendance | Absence | Departure  # They lower the quorum, so they have quotas of their own.
@@ -27,7 +26,7 @@ def classify_operation(state: ChainState, operation: Operation) -> Hashable:
 
 def compute_climbing_quota(local: LocalState, neighbors: Neighbors) -> float:
     if local.node_id in neighbors.roots:
-        return ROOTS_CLIMBING_QUOTA / min(len(neighbors.roots), HONEST_ROOT_COUNT)
+        return ROOTS_CLIMBING_QUOTA / len(neighbors.roots)
     return max(MIN_CLIMBING_QUOTA, ROOTS_CLIMBING_QUOTA * (1 + len(neighbors.children)) / len(local.state.registry))
 
 

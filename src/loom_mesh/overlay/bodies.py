@@ -15,7 +15,6 @@ from loom_mesh.chain.records import Body, Operation
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import (
     MAX_OPERATION_ID_COUNT,
     OPERATION_ID_BYTES,
@@ -183,7 +182,7 @@ class BodyTransfer:
                 return
             named.stranger_bytes += len(msgspec.msgpack.encode(message))
         named.reply_counts[node_id, operation_id] += 1
-        self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS, Priority.GOSSIP)
+        self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS)
 
     def _send_request(self, named: _NamedBody, sender: int | None, attempt: int, asked: Sequence[int] = ()) -> None:
         """Ask the sender of the outline, unless it has failed before. Then alternate with all other sources."""
