@@ -35,6 +35,7 @@ An account spends only while `counter + exposure + reserve <= 95% of the cap`. [
 | Renewals after 42 s | A default block of 4,000 nodes takes longer (calculated) | They also wait 16 vote phases |
 | A node without the block's data kept its full window for 8 s | Most real overruns ended with such a late start | Four hops |
 | Uploads came first, and the roles' bytes on top | 80% of the real overruns were nodes without a vote role that sent 50 to 78 kB | Uploads get what the byte table leaves. 256 nodes at a cap of 65 kB, two views failing after their votes: 98 overruns in 127 s without it, none in 53 s with it |
+| A node two epochs behind ended its window on a replayed certificate | The only real overrun in 43 blocks: 2.3 epochs of pushes counted as one | It reports that it is catching up |
 | Half of the nodes had no spare bytes, so they opened no path in advance | Read from the code; not measured | They need only room below the level of downloads |
 
 Without the changes to grants, closing paths, uploads and advance openings, a real run already had only 9 overruns in blocks 1 to 19, of at most 89 kB.
@@ -46,6 +47,9 @@ Without the changes to grants, closing paths, uploads and advance openings, a re
   to 400 bytes a second, far more than the votes of a view. Every view of the first round now has the level of view 0.
 - **Closing earlier is safer.** The copies of an aggregator fill together. With only the larger exposure, the locked epoch above took 83 s instead of 55, with 71 overruns instead of 84.
   Credit protects single busy nodes. It cannot save an epoch whose aggregators are all full, so their windows must be lighter beforehand.
+- **Every full node should refuse votes.** At 1,100 nodes, the six roots closed after 56 s of two failed views. The mesh waited 90 s for their renewal, and 403 windows overran.
+  Aggregators that a quorum needs now never refuse.
+- **A lower bound on uploads gives more margin.** With 55 kB instead of 61 as the target, 1,100 nodes took 29 s an epoch instead of 25, and the worst windows stayed at 72 kB.
 - **A dropped message is harmless.** Heartbeats and relayed certificates follow the commit certificate, when both windows are at their fullest. Real attendances missed hundreds of running nodes,
   whose `Presence` operations then filled more windows. Such messages now wait for the new window. That this was the cause is inferred from the code.
 

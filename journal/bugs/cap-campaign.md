@@ -49,3 +49,7 @@ them. It had been selected for its overrun, and other seeds show no regression. 
 
 Seed 49 keeps the cap and its progress since [servers open fewer slots](starved-downloads.md), which may be due to new draws alone.
 `tests/testbed/simulator/test_timeline.py` checks both.
+
+## With the exposure and the senders' limits
+
+The expected failures of `long_tasks` and `mixed` [keep the cap](../cap-margins.md), with their seeds and timing unchanged. The campaign was not repeated.

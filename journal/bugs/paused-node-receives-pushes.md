@@ -6,7 +6,7 @@ the changes of [exchange-overlap.md](../exchange-overlap.md) used 92 kB, and the
 **Cause.** Parents keep pushing under their leases, and a paused process revokes no credit. If the node resumes at most two blocks behind, it
 finalizes the next block from its socket's buffer as if on time. That one window then holds the parts of up to four epochs.
 
-**Fix.** A node whose clock has jumped by two epochs is behind, and now reports that. Its window then
+**Fix.** A node whose clock has jumped by half an epoch, or that has seen a later commit certificate, is behind, and now reports that. Its window then
 covers the epochs that it catches up on, as P5 defines. The bytes are the same: a parent cannot tell a paused child from a healthy one, and a grant per
 epoch would cost a merger about 1 kB.
 

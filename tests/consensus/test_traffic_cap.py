@@ -189,7 +189,7 @@ def test_mesh_merges_again_within_two_epochs_of_three_default_blocks(monkeypatch
 
 
 @pytest.mark.slow
-def test_full_windows_finish_the_view_that_repeats_a_locked_block(monkeypatch, request):
+def test_full_windows_finish_the_view_that_repeats_a_locked_block(monkeypatch):
     accept_certificate = Consensus._accept_certificate
 
     def drop_first_commit_and_second_lock(consensus, certificate, sender=None):
@@ -202,7 +202,4 @@ def test_full_windows_finish_the_view_that_repeats_a_locked_block(monkeypatch, r
     assert simulation.run_to_epoch(7)
     records = simulation.monitor.records
     assert simulation.monitor.chain[6].entry.certificate.topic.index == 2
-    assert {violation.invariant for violation in records.violations} <= {"traffic"}
-    reason = "P5: three prepare phases and two commit phases do not fit beside the parts"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert records.violations == []

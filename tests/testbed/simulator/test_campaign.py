@@ -38,24 +38,21 @@ def create_mixed_pause_config():
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("config", "epoch", "reason"),
+    ("config", "epoch"),
     [
-        (SCENARIO_FAMILIES["home"](8021), 20, None),
-        (create_mixed_pause_config(), 7, "P5: a window of 90 kB after a pause of 42 s"),
-        (SCENARIO_FAMILIES["long_tasks"](8009), 5, "P5: an aggregator repeats prepare votes in an epoch of 14 minutes"),
-        (SCENARIO_FAMILIES["home_long_tasks"](200004), 40, None),
+        (SCENARIO_FAMILIES["home"](8021), 20),
+        (create_mixed_pause_config(), 7),
+        (SCENARIO_FAMILIES["long_tasks"](8009), 5),
+        (SCENARIO_FAMILIES["home_long_tasks"](200004), 40),
     ],
     ids=["home", "mixed", "long_tasks", "home_long_tasks"],
 )
-def test_family_stays_under_the_traffic_cap(request, config, epoch, reason):
+def test_family_stays_under_the_traffic_cap(config, epoch):
     simulation = BoundedFaultSimulation(config)
     violations = simulation.monitor.records.violations
     while not violations and (latest_epoch := simulation.monitor.latest_state.epoch) < epoch:
         assert simulation.run_to_epoch(latest_epoch + 1)
     assert config.training_seconds > 60 or simulation.scheduler.now <= config.stall_seconds
-    assert {violation.invariant for violation in violations} <= {"traffic"}
-    if reason:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert violations == []
 
 
