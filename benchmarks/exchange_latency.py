@@ -38,8 +38,8 @@ from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.scheduler import ProcessClock
 
-CERTIFICATE_BYTES, OPERATION_BYTES, OPERATION_COUNT = 450, 300, 10  # Per broadcast; per epoch.
-UPKEEP_BYTES, CELL_SIZE = 2000, 25
+CERTIFICATE_BYTES, OPERATION_BYTES, OPERATION_COUNT = 450, 450, 10  # Per broadcast; per epoch.
+UPKEEP_BYTES, CELL_SIZE = 1500, 25
 
 
 class ModelledNode:

@@ -24,7 +24,7 @@ from loom_mesh.chain.vote_tree import VoteTree, create_vote_tree
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
-from loom_mesh.overlay.chunk_server import ChunkServer, estimate_wire_bytes
+from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import QUERIES_PER_ROUND, Resolver
@@ -33,6 +33,7 @@ MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
 BACKUP_COUNT = 4
 BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been delivering may be late.
+INPUT_GRACE = 0.25  # The same for the inputs of two rounds, whose repair no subtree repeats.
 CLIENTS_PER_SOURCE = 5
 TASK_SAMPLE_COUNT = 5
 MAX_TASK_RATIO = 5  # Of a group's task time to a member's. Any excess is spent on the network.
@@ -112,6 +113,7 @@ class Channel:
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
         self.server.get_push_account, self.server.is_push_refused = self._get_account, self._is_push_refused
+        self.server.get_request_priority = self._get_request_priority
         self.resolver.is_preferred_source = self._is_preferred_source
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
@@ -221,7 +223,8 @@ class Channel:
 
     def estimate_overdue_seconds(self, route: Route) -> float:
         stage_count = 1 + self.local.state.assignments[0].era.exchange.topology.round_count
-        grace_seconds = PARENT_GRACE * self.local.plan.roofline_epoch_seconds / stage_count * self._has_grace(route)
+        grace = INPUT_GRACE if stage_count > 2 and self._is_merge_input(route.key.stream) else PARENT_GRACE
+        grace_seconds = grace * self.local.plan.roofline_epoch_seconds / stage_count * self._has_grace(route)
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
     def estimate_queueing_seconds(self, route: Route) -> float:
@@ -468,6 +471,11 @@ class Channel:
             if is_attestation_stream(key.stream)
             else Priority(min(Priority.URGENT + lead, Priority.PREFETCH))
         )
+
+    def _get_request_priority(self, key: ChunkKey) -> Priority:
+        """A repair is late already, and one of a short part delays the pushes by little."""
+        is_short = (route := self._routes.get(key.stream)) is not None and route.max_bytes <= MIN_QUEUE_BYTES
+        return min(self._get_priority(key), Priority.URGENT) if is_short else self._get_priority(key)
 
     def _is_merge_input(self, stream: int) -> bool:
         return stream < get_output_stream(self.local.state.assignments[-1].era.exchange.topology.delta_outputs.start)

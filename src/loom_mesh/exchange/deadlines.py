@@ -45,10 +45,13 @@ class Deadlines:
         return self._estimate_task_seconds(outputs) + self.estimate_stage_seconds(outputs)
 
     def is_pending(self, output: int) -> bool:
-        """Return whether `output` is a sketch whose group may still train."""
+        """Return whether `output` is a sketch whose repair should wait, because its group may still train.
+
+        Two rounds leave no time for that, and each merge needs most of its members to hold all inputs.
+        """
         role = self._topology.get_role(output)
         is_known = output in self.announced_outputs or self.attested_mask >> role & 1
-        return not (is_known or self._topology.get_stage(role))
+        return not (is_known or self._topology.get_stage(role) or self._topology.round_count > 1)
 
     def list_unlikely_outputs(self, outputs: Collection[int]) -> set[int]:
         return {output for output in outputs if self._is_failing(self._topology.get_role(output))}

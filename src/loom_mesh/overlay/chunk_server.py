@@ -54,6 +54,7 @@ class ChunkServer(Generic[PeerId]):
         """
         self._outbox, self._transport, self._timers = outbox, transport, Timers(outbox)
         self.get_push_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
+        self.get_request_priority = get_priority
         self.is_push_refused: Callable[[PeerId, ChunkKey], bool] = lambda peer, key: False  # For lack of credit.
         self.estimate_size: Callable[[PeerId, ChunkKey], int | None] = self._read_size  # None: not available.
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
@@ -166,7 +167,7 @@ class ChunkServer(Generic[PeerId]):
 
     def _get_reply_priority(self, peer: PeerId, key: ChunkKey) -> Priority:
         is_heavy_user = self._served_bytes[peer] > URGENT_PEER_SHARE * self.max_peer_bytes
-        return max(self._get_priority(key), Priority.BULK if is_heavy_user else Priority.CONTROL)
+        return max(self.get_request_priority(key), Priority.BULK if is_heavy_user else Priority.CONTROL)
 
     def _get_reply_account(self, key: ChunkKey) -> TrafficAccount:
         """Any peer can cause a reply, so none may use the bytes of consensus."""
