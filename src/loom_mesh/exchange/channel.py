@@ -119,8 +119,6 @@ class Channel:
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
-        self.transfer_times: dict[int, float] = {}  # By role, when its latest result began to travel.
-        self.locked_epoch = 0  # The latest with a lock in view 0.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
         self.deadline_factor = 1.0
@@ -442,7 +440,7 @@ class Channel:
 
     def _is_funded(self, key: ChunkKey) -> bool:
         """A window pays for its usual uploads, whatever their epochs. Deferring them would only fill the next one."""
-        if key.index <= self.local.state.epoch + 1:
+        if key.index <= self.local.state.epoch + 1 or self.is_partial_average(key.stream):
             return True
         byte_count = self.server.sent_data_bytes - self._window_start_bytes + self._count_unsent_bytes(key.index)
         max_bytes = min(EARLY_UPLOAD_FACTOR * self._max_upload_bytes, self._transport.budget.count_max_upload_bytes())
@@ -477,15 +475,19 @@ class Channel:
         is_short = (route := self._routes.get(key.stream)) is not None and route.max_bytes <= MIN_QUEUE_BYTES
         return min(self._get_priority(key), Priority.URGENT) if is_short else self._get_priority(key)
 
+    def is_partial_average(self, stream: int) -> bool:
+        """A node sends at most two of these, and a whole slice waits for them, so they are never deferred."""
+        return _is_merged_stream(stream, self.local.state) and self._is_merge_input(stream)
+
     def _is_merge_input(self, stream: int) -> bool:
         return stream < get_output_stream(self.local.state.assignments[-1].era.exchange.topology.delta_outputs.start)
 
     def _count_download_reserve(self, key: ChunkKey) -> int:
-        return self.repair_bytes * (key.index > self.local.state.epoch + 1)
+        return self.repair_bytes * (key.index > self.local.state.epoch + 1 and not self.is_partial_average(key.stream))
 
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         """Return what an upload of `key` leaves for the next block. The budget keeps room for the usual downloads."""
-        if not is_output_stream(key.stream):
+        if not is_output_stream(key.stream) or self.is_partial_average(key.stream):
             return 0
         if self.server.sent_data_bytes - self._window_start_bytes >= self._transport.budget.count_max_upload_bytes():
             return self._transport.budget.get_limit_bytes()

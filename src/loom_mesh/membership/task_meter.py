@@ -24,8 +24,8 @@ FEW_GROUP_COUNT, MANY_GROUP_COUNT = 8, 64
 NEEDED_TIME_MARGINS = 1.15, 0.85
 MEASURED_SHARES = 0.97, 0.91
 SAMPLE_QUANTILES = 0.8, 0.5
-# Beyond this multiple of the needed time, a late group is the likelier cause, and only the second share applies.
-MAX_NEEDED_TIME_FACTOR, MIN_MEASURED_SHARE = 1.5, 0.8
+MAX_NEEDED_TIME_FACTORS = 1.5, 1.0  # Beyond them, a late group or congestion is the likelier cause.
+MIN_MEASURED_SHARE = 0.8  # Bounds the idle time there, in case the links are much slower than planned.
 MAX_OMITTED_SHARE = 1 / 8  # Of the groups, in a healthy epoch.
 # In planned task durations: the group's time per task, and that from the base to the attestation.
 MAX_TASK_DURATION, MAX_ATTESTATION_DELAY = 1.02, 1.25
@@ -41,15 +41,15 @@ def _estimate_needed_seconds(local: LocalState) -> float:
 
 def _select_duration(local: LocalState, samples: Sequence[float]) -> float:
     doublings = math.log2(local.state.assignments[-1].era.group_count)
-    margin, share, quantile = (
+    margin, share, quantile, max_factor = (
         float(np.interp(doublings, np.log2([FEW_GROUP_COUNT, MANY_GROUP_COUNT]), pair))
-        for pair in (NEEDED_TIME_MARGINS, MEASURED_SHARES, SAMPLE_QUANTILES)
+        for pair in (NEEDED_TIME_MARGINS, MEASURED_SHARES, SAMPLE_QUANTILES, MAX_NEEDED_TIME_FACTORS)
     )
     measured_seconds, needed_seconds = float(np.quantile(samples, quantile)), _estimate_needed_seconds(local)
     return min(
         measured_seconds,
         max(margin * needed_seconds, share * min(measured_seconds, statistics.fmean(samples))),
-        max(MAX_NEEDED_TIME_FACTOR * needed_seconds, MIN_MEASURED_SHARE * statistics.median(samples)),
+        max(max_factor * needed_seconds, MIN_MEASURED_SHARE * statistics.median(samples)),
     )
 
 
