@@ -1,5 +1,7 @@
 """Scripted schedules for gossip rounds. Each withholds chosen messages from chosen nodes."""
 
+from collections import Counter
+
 import pytest
 
 from loom_mesh.chain.bitmaps import decode_mask
@@ -7,7 +9,7 @@ from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.exchange.service import Exchange
-from loom_mesh.network.chunks import Chunk, ChunkRequest
+from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkLease, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -166,3 +168,21 @@ def test_daily_traffic_limit_slows_the_epochs(start_mesh):
     assert list_contributor_masks(simulation, 10) == [0b1111] * 2
     max_bytes = max(host.link.sent_bytes + host.link.received_bytes for host in simulation.hosts)
     assert max_bytes / simulation.scheduler.now * 86_400 <= 50_000_000
+
+
+def test_lost_lease_is_repeated_after_one_repair(start_mesh):
+    """Each parent is the only holder that answers, so no other one replaces it."""
+    requested_epochs, stream, lease_counts = set(), get_output_stream(7), Counter()
+
+    def is_dropped(assignment, receiver, message):
+        if isinstance(message, ChunkLease) and message.key.stream == stream and message.key.index == 1:
+            lease_counts[receiver] += 1
+            return True
+        if isinstance(message, ChunkRequest) and message.key.stream == stream:
+            requested_epochs.update([message.key.index] * (message.action == ChunkAction.SEND))
+            return receiver not in lease_counts
+        return False
+
+    simulation = start_mesh(is_dropped, group_count=8, max_hostile_fraction=0, node_count=8)
+    assert simulation.run_to_epoch(8)
+    assert 1 in requested_epochs and max(requested_epochs) <= 3

@@ -112,7 +112,8 @@ class Channel:
         self.server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
-        self.server.get_push_account, self.server.is_push_refused = self._get_account, self._is_push_refused
+        self.server.get_push_account = self._get_account
+        self.server.get_credit_account = lambda key: get_part_account(key, self.local.state)
         self.server.get_request_priority = self._get_request_priority
         self.resolver.is_preferred_source = self._is_preferred_source
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
@@ -431,12 +432,6 @@ class Channel:
         if is_attestation_stream(key.stream):
             return TrafficAccount.CONSENSUS
         return TrafficAccount.BLOCK_DATA if self._is_funded(key) else TrafficAccount.EXCHANGE
-
-    def _is_push_refused(self, node_id: int, key: ChunkKey) -> bool:
-        account = get_part_account(key, self.local.state)
-        return is_output_stream(key.stream) and self._transport.is_throttled(
-            self._get_peer(node_id).transport_key, account
-        )
 
     def _is_funded(self, key: ChunkKey) -> bool:
         """A window pays for its usual uploads, whatever their epochs. Deferring them would only fill the next one."""
