@@ -26,7 +26,7 @@ Only a late third leader saved the view. Whenever a proposal reaches nodes betwe
 | A slow commit phase made the next leader propose the lock again, for two more phases of bytes | Twelve phases instead of five, unless a later view has a proposal. Without one, no honest node has left the lock's view |
 | Faster phases shortened every timer | A view with a block lasts 4.5 phases instead of 3.5 |
 
-A silent leader among 1,100 nodes took 7.9 s with that single phase, from the quorum's delta to its block, against 3.3 to 4.6 s in healthy epochs, and causes no vote (S). The faster phases account for
+With a silent leader among 1,100 nodes, and a wait of one phase, the block followed the quorum's delta after 7.9 s, against 3.3 to 4.6 s in healthy epochs. That leader caused no vote (S). The faster phases account for
 a part of that gain. The changes of the timers were not measured singly on a mesh; most have a scripted test in `tests/consensus/`.
 
 | Whole runs | Failed views | Median, 99th percentile, s |
@@ -41,8 +41,8 @@ In the simulated ones, the first leader was hostile or no node got a template fr
 Continued commit votes repeat a signature that the log already holds.
 
 **Cost.** A hostile leader that times its template against the next proposal splits the votes for 1.5 phases. One that sends a template and withholds the proposal for an incomplete delta
-costs 4.5 phases instead of one. If a lock's commit can never form, the longer wait fills the windows: with the first commit certificate and the next lock dropped at 520 nodes,
-the epoch took 139 s, ended in view 4 and had 205 overruns (S, not compared with the old timers).
+costs 4.5 phases instead of one. If a lock's commit can never form, the longer wait is lost: with the first commit certificate and the next lock dropped at 400 nodes,
+twelve phases gave an epoch of 53 s and a worst window of 78 kB, and five gave 44 s and 77 kB (S). In favor of twelve, a commit phase of 4,000 nodes with full windows took 37 s and still succeeded (R).
 
 ## Rejected without a measurement
 
