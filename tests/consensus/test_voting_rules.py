@@ -1,5 +1,6 @@
 """One real node against a script that holds all other keys."""
 
+import dataclasses
 import itertools
 
 import msgspec
@@ -326,6 +327,16 @@ def test_vote_for_one_of_two_blocks_awaits_its_lock_before_the_next_view_gets_on
     mesh.deliver_messages(*[mesh.create_certificate(Kind.PREPARE, 0, first)] * is_locked)
     mesh.wait_for_view(2)
     assert (mesh.has_voted(Kind.COMMIT, 0, first), mesh.has_voted(Kind.PREPARE, 1, new)) == (is_locked, not is_locked)
+
+
+def test_second_leader_may_hold_its_delta_one_and_a_half_planned_transfers_later(mesh):
+    pacemaker = mesh.host.process.core.consensus.instance.pacemaker
+    pacemaker.held_share = 1
+    timing = dataclasses.replace(pacemaker.local.timing, spread_seconds=0.1, hop_seconds=0.1)
+    pacemaker.local = dataclasses.replace(pacemaker.local, timing=timing)
+    pacemaker.open_view(1)
+    end_time = pacemaker.compute_stall_time(0)
+    assert end_time > mesh.scheduler.now + 1.5 * mesh.genesis.plan.roofline_epoch_seconds
 
 
 def test_lock_keeps_its_view_twice_as_long_while_no_later_view_has_a_proposal():

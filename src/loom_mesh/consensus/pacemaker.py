@@ -18,6 +18,7 @@ from loom_mesh.overlay.timers import Timers
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
 PREPARE_PHASES, LATER_PROPOSAL_PHASES, MIN_VOTE_PHASES = 4.5, 2, 1.5
+LEADER_SKEW_DELTAS = 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 5
 
@@ -67,7 +68,8 @@ class Pacemaker:
 
         self._timers.cancel("lock")
         if self.view < VIEWS_PER_ROUND:
-            self._timers.schedule("lock", MIN_VOTE_PHASES * self._get_phase_seconds(), handle_expiry)
+            seconds = max(MIN_VOTE_PHASES * self._get_phase_seconds(), self._get_delta_seconds())
+            self._timers.schedule("lock", seconds, handle_expiry)
 
     def get_timeout_factor(self) -> float:
         return TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
@@ -112,6 +114,10 @@ class Pacemaker:
         timing, node_count = self.local.timing, len(self.local.state.registry)
         return self.get_timeout_factor() * (timing.estimate_phase_seconds(node_count) + timing.hop_seconds)
 
+    def _get_delta_seconds(self) -> float:
+        """Return the planned time for a delta. The times at which nodes hold it scatter by about that much."""
+        return self.local.plan.roofline_epoch_seconds * self.local.state.assignments[0].has_task
+
     def _compute_deadline(self) -> float:
         timing, factor, log = self.local.timing, self.get_timeout_factor(), self._voter.log
         phase_seconds, spread_seconds = self._get_phase_seconds(), factor * timing.spread_seconds
@@ -139,8 +145,11 @@ class Pacemaker:
             if self._proposals.template and self.held_share < 1:  # A vote in view 1 could split those for its block.
                 return spread_seconds + PREPARE_PHASES * phase_seconds
         if self.held_share or not has_task:  # Without a task, each node's own timer ends the wait.
-            # A later leader's timer can be as late as the next one's is early, and its body has not travelled yet.
-            return spread_seconds + (LATER_PROPOSAL_PHASES if 0 < self.view < VIEWS_PER_ROUND else 1) * phase_seconds
+            if not 0 < self.view < VIEWS_PER_ROUND:
+                return spread_seconds + phase_seconds
+            # This leader's timer can be as late as the next one's is early, and its body has not travelled yet.
+            skew_seconds = max(spread_seconds, LEADER_SKEW_DELTAS * self._get_delta_seconds())
+            return skew_seconds + LATER_PROPOSAL_PHASES * phase_seconds
         # The mesh has just started or resumed, so a proposal may need new paths through NAT.
         is_mostly_public = 2 * len(self._aggregators.relays) > len(self.local.state.registry)
         return spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
