@@ -37,6 +37,16 @@ a part of that gain. The changes of the timers were not measured singly on a mes
 
 In the simulated ones, the first leader was hostile or no node got a template from it. These runs precede the wait after a second block and the two changes of templates.
 
+With an equivocating first leader in each of 24 epochs of 200 nodes (S, two seeds; a tenth of the later leaders equivocate too):
+
+| Rule | Epochs that reached view 2 or 3 | Worst window, caps |
+|---|---|---|
+| No wait for the lock | 6 | 0.98; 1.01 |
+| A wait of 1.5 phases | 4 | 0.82; 1.11 |
+| That wait lasts at least one planned transfer of a delta, and view 1 at least 1.5 and two phases | 3 | 0.87; 0.78 |
+
+Wrong guess: that phases and the measured spread suffice as units. Together they gave view 1 only 5.6 s there, while the nodes' deltas were 9 s apart, so an honest second leader proposed after the third.
+
 **Safety.** A change of the views only delays or hastens a timer of `Pacemaker`, which selects among the votes that `Voter` permits. No node proposes a block or votes before the parent's commit certificate, and a template still needs a certificate on its parent.
 Continued commit votes repeat a signature that the log already holds.
 
@@ -57,6 +67,9 @@ A late certificate made each voter send its status to two drawn public nodes, ov
 mesh most delays affect everybody, and a lost cell is under 1% of the votes. So a range with under a tenth of the voters is *dispensable* while 85% of the nodes are present. Before the first
 timeout certificate, its voters fail over only to the other set, escalate after six overdue times instead of 2.5, and first ask their own aggregators for lost messages.
 Meshes of up to about 300 nodes have no such ranges besides those of symmetric NATs.
+
+In a stuck phase of 1,100 nodes, the roots alone exceeded the cap, with 10 kB of retries (S): while votes trickle in, a range always holds a few more than its parents have acknowledged. The first six
+retries now leave a gain of under a fifth to the next report. A root of 1,000 nodes then gets 8 retries in 30 s instead of 53 (aggregation alone).
 
 Liveness held with 20% of 500 nodes stopped at once. Epochs without tasks, which take 7 s, stayed in view 0 unless their leader had stopped (S):
 

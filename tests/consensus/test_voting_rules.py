@@ -336,7 +336,7 @@ def test_second_leader_may_hold_its_delta_one_and_a_half_planned_transfers_later
     pacemaker.local = dataclasses.replace(pacemaker.local, timing=timing)
     pacemaker.open_view(1)
     end_time = pacemaker.compute_stall_time(0)
-    assert end_time > mesh.scheduler.now + 1.5 * mesh.genesis.plan.roofline_epoch_seconds
+    assert end_time > mesh.host.process.core.outbox.time() + 1.5 * mesh.genesis.plan.roofline_epoch_seconds
 
 
 def test_lock_keeps_its_view_twice_as_long_while_no_later_view_has_a_proposal():

@@ -315,3 +315,12 @@ def test_voters_of_a_large_mesh_open_no_path_early_in_a_failing_phase(create_mes
     assert {(sender, receiver) for sender, receiver, item in votes if not item.level} <= mesh.list_tree_edges()
     mesh.network.scheduler.advance_time(20)
     assert any(sender in cell.voters and receiver in mesh.relays for sender, receiver in mesh.list_edges())
+
+
+def test_votes_that_trickle_into_a_failing_phase_cause_few_retries_at_the_roots(create_mesh):
+    mesh = create_mesh(1000)
+    mesh.cast_votes(mesh.nodes[::2], 0, spread_seconds=1)
+    mesh.cast_votes(mesh.nodes[1::8], 30, spread_seconds=30)
+    messages = [item for _, receiver, item in mesh.network.sent_messages if receiver == mesh.roots[0]]
+    retry_count = sum(isinstance(item, Contribution) and item.needs_acknowledgement for item in messages)
+    assert retry_count <= len(mesh.vote_tree.root.list_senders(0))

@@ -127,7 +127,7 @@ class Pacemaker:
             is_contested = any(view > log.lock_view for view in self._proposals.by_view)
             phase_count = CONTESTED_LOCK_PHASES if is_contested else LOCK_PHASES
             return max(deadline, max(self._block_time, self.min_commit_time) + phase_count * phase_seconds)
-        if active_view is None:
+        if active_view is None and not self.is_awaiting_lock():
             return deadline
         if self._needs_newcomers:  # They request the data only once they have the proposal.
             byte_count = self.local.state.assignments[0].era.exchange.delta_inbound_bytes + self.local.plan.body_bytes

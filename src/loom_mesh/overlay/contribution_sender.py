@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.records import Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
+from loom_mesh.chain.vote_tree import MAX_CELL_SIZE
 from loom_mesh.network.interface import Clock
 from loom_mesh.network.messages import Contribution
 from loom_mesh.overlay.timers import Timers
@@ -24,6 +25,7 @@ MIN_AGGREGATOR_COUNT = 4
 ATTEMPTS_PER_UNNEEDED_AGGREGATOR = (2, 6)  # With those acknowledgements, and with `MIN_AGGREGATOR_COUNT` of them.
 USUAL_AGGREGATOR_COUNT = 8
 ATTEMPTS_PER_ADDED_AGGREGATOR = 4
+SPARING_ATTEMPT_COUNT, MAX_UNREPEATED_SHARE = 6, 0.2  # These attempts leave such a gain to the range's next report.
 ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, since its sender may have restarted.
 
 
@@ -142,7 +144,15 @@ class ContributionSender:
         aggregators = self._route.candidates[: self._count_aggregators(attempt)]
         if self._acknowledged_signer_counts and attempt % ATTEMPTS_PER_ADDED_AGGREGATOR:
             aggregators = [node for node in aggregators if not self._is_probably_down(node)]
+        if self._view < VIEWS_PER_ROUND and attempt <= SPARING_ATTEMPT_COUNT:
+            aggregators = self._omit_informed_aggregators(aggregators)
         self._send_retry(aggregators, RETRY_COPY_COUNT if self._send_numbers else self._route.copy_count)
+
+    def _omit_informed_aggregators(self, aggregators: Sequence[int]) -> list[int]:
+        """While votes trickle in, a large range always holds a few more than its parents have acknowledged."""
+        signer_count = self._get_contribution()[1]
+        min_count = (1 - MAX_UNREPEATED_SHARE) * signer_count if signer_count > MAX_CELL_SIZE else signer_count
+        return [node for node in aggregators if self._acknowledged_signer_counts[node] < min_count]
 
     def _count_aggregators(self, attempt: int) -> int:
         count = USUAL_AGGREGATOR_COUNT + attempt // ATTEMPTS_PER_ADDED_AGGREGATOR
