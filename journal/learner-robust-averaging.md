@@ -37,3 +37,15 @@ not compared, and attacks with two rounds were not measured.
 | Replay: the two groups' sketches are never attested, whatever the attack | 0.8% |
 | No error feedback, no attack | 29% |
 | Churn, modelled as 5% missing sketches and a reset of all residuals after 100 epochs | 0.7% |
+
+## The fixed direction with a mesh's settings
+
+With eras of 128, a merge round and one paired seed, without a network. These attackers have captured their groups, which the forgery bound makes
+unlikely. Hostile members below the threshold get no sketch into a merge.
+
+| Groups, payload, epochs, corpus | Captured groups | Loss without; with the attack | Increase |
+|---|---|---|---|
+| 15, 6 kB, 384, `report` | 2 | 1.0934; 1.1011 | 0.7% |
+| 4, 8 kB, 640, `tune` | 1 | 1.1380; 1.2204 | **7.2%** |
+
+A single attacker has no accomplice that it resembles, so the filter keeps its quarter of the average. Among four groups, replay is the only real defence.

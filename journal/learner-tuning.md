@@ -127,6 +127,45 @@ The loss still falls with each count from 1 to 64 groups, on both datasets (one 
 The 10M run ends at 0.9405. Over three paired seeds, [the six attacks](learner-robust-averaging.md) cost 0.9 to 1.8% of the loss, and
 modelled churn 0.6%.
 
+## A third round, for eras of 128 and 6 kB
+
+I expected [the resets](era-resets.md) to have moved the optimum towards more coefficients with fewer bits. They had not, and no default changed.
+Two factorial designs of eight runs each used the 1M model with 20 groups and 384 epochs of 3,328 tokens. The defaults reach 1.0859, and no
+run was below 1.0850. An effect has a noise of about 0.0015, which is 1.5% of `S`.
+
+| Change | Loss |
+|---|---|
+| 0.72, or 1.25, times the bits of a coefficient | +0.007; +0.004 |
+| Shared rate times 1.3, or 0.82 | +0.002; +0.003 |
+| Local rate times 1.35 | +0.001 |
+| 65%, or 5%, of the sketch from the offset, instead of 30% | +0.003; +0.001 |
+| Period exponent of 0.5 instead of 0.3; of 0.7 instead of 0.5 | -0.003, and -0.001 alone; +0.001 |
+| Frequency exponent of 0.18; twice the decay; 1.7 times the lead; twice the damping variance; all of a sent offset removed | Within 0.001 each |
+
+A proxy of width 64 with 32 groups had preferred fewer bits, by 0.006, and so misled again.
+
+**The epochs for a loss.** With 64 groups, 6 kB and tasks of 3,328 tokens, 840 epochs end at 0.9683 (`S` = 6.13), so 0.97 needs 820. By
+[the model](time-to-loss.md), that count varies with the task's size to the power -0.45, and about as much with the payload.
+
+## Rates for a large vocabulary
+
+A tuned single node with 8,192 BPE tokens gives its output layer twice the steps of its other layers, and the byte model's rates gave it 1.15 times.
+The rates of the embedding and the output layer now grow as `(vocabulary / 256) ** 0.15`, which is 1.7 here. The corpus has 4.8M tokens of `tune`.
+**3M** has width 128, 8 groups, 30 kB and 256 epochs. **8M** has width 256, 6 groups, 100 kB and 200 epochs, and ran after the choice. Tasks have 1,792 tokens.
+For one node, twice the tokens lower the loss by about 0.34, so 0.01 is 2% of `S`.
+
+| Rates | 3M | 3M, second seed | 8M |
+|---|---|---|---|
+| Before | 3.370 | 3.374 | 3.308 |
+| All times 1.4 | 3.359 | | 3.283 |
+| Output layer times 2.5 (3M) or 1.7 (8M) | 3.360 | | 3.256 |
+| **Output layer and embedding times 1.7** (the first cell: embedding times 2) | **3.348** | **3.339** | **3.249** |
+| Both times 2.8 | | | 3.255 |
+| Both times 1.7, and then all times 1.3 | | | 3.253 |
+
+A third of the density for both matrices cost 0.02. A quarter more bits for each coefficient gained 0.02 and 0.01, but loses on bytes. These models are mostly vocabulary and the
+1.3B model is not, so that was left. **Not measured:** other vocabulary sizes, tied embeddings (whose rate stays), long runs and models above 8M.
+
 ## Precision of the products at 100M
 
 BPE, two groups, 80 epochs of 3,072 tokens, two seeds, before the second round. At the default rates, 15 bits in all rotations and
@@ -163,5 +202,6 @@ took the first machine from 4.8 to 3.9 s: `munmap` and `bincount` had held the G
 gave 3.7 s. Fifteen runs on five virtual machines took 3.7 to 4.9 s, with a median of 3.98; seven exceeded 4 s. They use 16 to 20
 core-seconds, so half of the time is still idle, probably in part because each vocabulary matrix is one job.
 
-For the 1M model, a node's epoch takes about 0.1 s of one core: 46 ms of gradients, 36 ms for the rest of the task (mostly
+For the 1M model, a node's epoch takes about 0.1 s of one idle core: 46 ms of gradients, 36 ms for the rest of the task (mostly
 Python dispatch), 11 ms to apply, 4 ms of factors and 2.5 ms to hash.
+On a full machine, a task of 3,328 tokens takes 137 ms, a delta 18 ms and the factors 8 ms. The training kernels are about 55% of the task, and no other function has over 7%.

@@ -17,7 +17,7 @@ All figures below are calculated, unless they say otherwise.
 |---|---|
 | Departures after the seed is known changed the group count | A scheduled draw cuts by the frozen count. If that cut is not viable, or its exchange does not fit the cap, the result is an early draw, whose limit covers every count |
 | Seats for the fastest declared candidates | Not built. Declarations are not frozen, and the spare nodes are under 3% |
-| Founders that corrected their reachability caused early draws, so the first 128 epochs would have had fewer groups | Those draws repeat the genesis seed, and only record the new links |
+| Founders that corrected their reachability caused early draws, so the first 128 epochs would have had fewer groups | Those draws repeat the genesis seed, and only record the new links. They need over 2% of the founders, since 4,000 nodes nearly always have one that changes |
 | The seed of an upgrade's successor hashed the last block, which its leader could vary without limit. Founders that stayed away also shifted all later ids, and so the order | The seed hashes the beacon, and the first draw orders by key. Attackers still move the cuts and the epoch, so it has the early limit |
 
 A bound that follows `mesh.final_epoch` is sound because the genesis fixes it: the planned epochs get three quarters, and an extension by
