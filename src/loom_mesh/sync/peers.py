@@ -63,6 +63,13 @@ class PeerSelector:
         unconfirmed = sorted((peer for peer in peers if peer.transport_key not in confirmed_keys), key=count_unanswered)
         return list(dict.fromkeys(responsive + unconfirmed[:FALLBACK_PEER_COUNT]))
 
+    def needs_more_peers(self, state: ChainState) -> bool:
+        """Return whether a single poll would go to a known peer, and downloads use no others."""
+        return self._are_responsive_peers_scarce(len(state.assignments[-1].relays))
+
+    def _are_responsive_peers_scarce(self, relay_count: int) -> bool:
+        return len(self._responsive) <= MAX_SCARCE_CLAIMANT_COUNT and relay_count > MAX_SILENT_SOURCE_COUNT
+
     def select_peers(self, state: ChainState, is_state_current: bool, count: int) -> list[Peer]:
         """The relays of an old state may all have left, so a node that is behind also asks peers known otherwise."""
         relays = state.assignments[-1].relays
@@ -74,7 +81,7 @@ class PeerSelector:
         registered = [Peer(account.identity.transport_key) for account in accounts]
         candidates = [peer for peer in dict.fromkeys([*registered, *others]) if peer.transport_key != self._own_key]
         peers = self._random.sample(candidates, min(count, len(candidates)))
-        if others and len(self._responsive) <= MAX_SCARCE_CLAIMANT_COUNT and len(relays) > MAX_SILENT_SOURCE_COUNT:
+        if others and self._are_responsive_peers_scarce(len(relays)):
             # A sample would rarely include the few live peers.
             known = sorted(others, key=lambda peer: self._unanswered_counts.get(peer.transport_key, 0))
             known = [peer for peer in known if peer.transport_key in self._responsive][:1] or known

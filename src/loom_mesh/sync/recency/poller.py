@@ -381,12 +381,15 @@ class Poller:
     def _handle_tick(self) -> None:
         ledger, state, timing = self._ledger, self._local.state, self._local.timing
         delay = FOLLOWING_INTERVAL * timing.epoch_seconds
-        if (
+        is_behind = max(ledger.reported_epoch, ledger.state.epoch) > state.epoch
+        if is_behind and not ledger.is_caught_up and self._peers.needs_more_peers(ledger.state):
+            poll_count = PROBE_COUNT
+        elif (
             ledger.reported_epoch > state.epoch + MAX_REGISTRATION_LAG_EPOCHS
             and min(self._claims.epochs) > state.epoch + 1
         ):
             poll_count, delay = 1, timing.epoch_seconds
-        elif max(ledger.reported_epoch, ledger.state.epoch) > state.epoch:
+        elif is_behind:
             poll_count = 1
         elif not ledger.is_caught_up or (
             self._needs_observation() and (self._round_count < self._get_max_round_count() or not state.epoch)
