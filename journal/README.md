@@ -79,6 +79,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Gossip rounds among many groups](exchange-rounds.md)
 - [Deadlines that a whole group shares](exchange-deadlines.md)
 - [Overlap, deadlines for sized tasks, and fixed edges](exchange-overlap.md)
+- [The exchange of 4,000 nodes](exchange-at-scale.md)
 - [The payload that the byte table leaves](exchange-planning.md)
 - [The task and the payload for the least time to a loss](time-to-loss.md)
 - [Aggregation and broadcast on home links](home-link-overlay.md)

@@ -4,6 +4,8 @@ All figures are simulated with `benchmarks/epoch_time.py` unless noted, on the l
 **256** has 256 nodes in 12 groups (seed 2), and **256/2** has 16 groups in two rounds (seed 3). Both assume fewer hostile nodes, to get
 that many groups. Each cell is one run of 11 to 27 epochs, and other mechanisms changed between rows, so differences under 10% may be noise.
 
+[exchange-at-scale.md](exchange-at-scale.md) has since replaced the release rule and the deferral of later epochs.
+
 ## Problem
 
 At 512 nodes, groups trained at 148 of a possible 193 tokens/s, and the median epoch took 17.1 s:

@@ -90,11 +90,38 @@ Simulated, epochs 30 to 70. The roofline is 2,048 tokens/s.
 Without a network, 1,550 epochs of 25 sequences at 16 kB and depth 2 reach 0.9625 on `code_tune`: `S` = 3.88 per task token, or
 3.8 at the simulated rate (calculated, one seed). The scenario has 1,450 epochs. No real run has reached the target yet.
 
+## Where the tokens of a long run go
+
+`benchmark-64.toml` with churn, seed 1, simulated for 200 epochs. Groups merged 653 tokens/s of a roofline of 812.
+
+| Loss | Share | Cause |
+|---|---|---|
+| The pace is below the threshold-th member's | 9% | The reserve. After a reset, the pace was ranked anew and still had the correction of -12 to -19 points |
+| Tasks are shorter than the epoch | 10% | Seven failed views; groups without a reserve; and 40 epochs of 12 s on saturated links, in which the bound on declarations kept tasks near 10 s |
+| Omitted updates | 2% | Three groups fell below their threshold, for five epochs each |
+
+The start of an era cost no tokens. The real run's 492 tokens/s had a roofline of only 648, so most of its gap to short simulations was fewer or slower groups.
+
+| Change | Result |
+|---|---|
+| A reset that lowers the pace counts against the correction, and voids earlier lateness. Declarations may follow the epoch to 1.5 times the needed time, less 3% | 663 tokens/s, in epochs of 10.2 s instead of 10.9 |
+| With few groups, the 80th percentile of the samples replaces the median. Four groups now also merge in a round | 709 tokens/s of 838, over 130 epochs |
+| The same at 256 nodes in 12 groups, over 27 epochs | 2,104 tokens/s against 2,031 over 17, of 2,461 |
+
+**The duration had no restoring force.** While training paces the mesh, a group measures the epoch itself, so tasks stayed at the bound on declarations. A
+declaration is now a share of the measurement. By `cli/speedup_model.py`, a task that is 1% longer costs 0.16% per token with 4 groups, 0.31% with 16 and 0.55% with
+64, so the share falls from 0.97 to 0.91.
+
+**A task that follows the epoch amplifies the exchange's latency** 1.4 times. In 133 real epochs of 4,000 nodes, operations lengthened the epoch from 21 to 35 s, and tasks
+followed from 17 to 30 s. With 64 groups they now stop at the needed time, or at 0.8 of the epoch.
+
+Paying back a slower member's backlog after each departure would avoid the resets. It ends at the same pace as the fixed reserve (calculated), so it was not built.
+
 ## Open
 
 - Where the floor or `mesh.task_seconds` exceeds the network's time, nothing paces the mesh to the duration. It runs at its
   slowest group's deciding member, and the reserve falls behind slowly.
 - A member as fast as the pace earns with a constant lag after a spike, but signs again only in the next era.
-- At 512 nodes, training is the critical path for 11 of 16 s, so the network alone might allow shorter epochs.
+- At 256 nodes, training is the critical path for 10 of 11.6 s. Shorter tasks would gain per token what they lose in idle time (calculated).
 - The duration needs 14 blocks to double, and a successor starts from the first guess again.
 - Dealing members to groups by speed gains 2 to 3% (calculated), and is not built.

@@ -94,6 +94,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A changed floating-point mode went unnoticed](float-mode.md)
 - [Mergers behind symmetric NAT lacked inputs](isolated-mergers.md)
 - [A much larger task stopped training](larger-task-stops-training.md)
+- [A lost lease cost a repair in each of its epochs](lost-lease.md)
 - [A slice kept lacking one group](slice-keeps-lacking-a-group.md)
 - [Tasks of a few seconds stayed too small](short-tasks-stay-small.md)
 - [A paused merger exceeds the cap](paused-node-receives-pushes.md)

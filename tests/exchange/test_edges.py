@@ -1,0 +1,73 @@
+"""What keeps parts and votes on their usual edges when budgets are tight, parents leave or collectors rotate."""
+
+import statistics
+
+from loom_mesh.chain.schedule import ROTATION_EPOCHS, create_schedule
+from loom_mesh.exchange.channel import get_output_stream
+from loom_mesh.exchange.service import Exchange
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
+from loom_mesh.network.chunks import ChunkRequest
+from loom_mesh.network.messages import ResultVote
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+ONE_ROUND = {"group_count": 4, "max_direct_group_count": 0, "max_hostile_fraction": 0.05, "era_epochs": 64}
+
+
+def drop_messages(monkeypatch, is_dropped):
+    handle_message = Exchange.handle_message
+
+    def filter_message(exchange, sender, message):
+        if not is_dropped(exchange._channel.node_id, message):
+            handle_message(exchange, sender, message)
+
+    monkeypatch.setattr(Exchange, "handle_message", filter_message)
+
+
+def get_schedule(simulation):
+    assignment = simulation.monitor.latest_state.assignments[0]
+    return create_schedule(assignment.era, assignment.mergers)
+
+
+def test_both_merges_precede_the_previous_block_although_no_window_has_spare_bytes(monkeypatch):
+    get_available_bytes = TrafficBudget.get_available_bytes
+    monkeypatch.setattr(
+        TrafficBudget,
+        "get_available_bytes",
+        lambda budget, account: 0 if account is TrafficAccount.EXCHANGE else get_available_bytes(budget, account),
+    )
+    simulation = Simulation(create_small_config(ONE_ROUND | {"max_fan_in": 2, "pipeline_depth": 3}, node_count=16))
+    assert simulation.run_to_epoch(14)
+    chain, events = simulation.monitor.chain, simulation.monitor.records.events
+    merges = [(time, fields["epoch"]) for time, _, name, fields in events if name == "merged" and fields["stage"] == 2]
+    assert statistics.fmean(time < chain[epoch - 1].time for time, epoch in merges if 9 <= epoch <= 14) > 0.5
+
+
+def test_children_of_a_departed_parent_get_another_one_without_a_repair(monkeypatch):
+    drop_messages(monkeypatch, lambda _, message: isinstance(message, ChunkRequest))
+    simulation = Simulation(create_small_config(ONE_ROUND, node_count=20))
+    output = simulation.monitor.latest_state.assignments[0].era.exchange.topology.delta_outputs[0]
+    tree = get_schedule(simulation).get_output_tree(output)
+    ((parent, _),) = tree.child_counts.most_common(1)
+    simulation.request_leave(simulation.hosts[parent])
+    assert simulation.run_until(lambda: parent not in simulation.monitor.latest_state.registry)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 2)
+    for child in (child for child, other in tree.parents.items() if other == parent):
+        resolver = simulation.hosts[child].process.core.exchange._channel.resolver
+        assert resolver.get_parent(get_output_stream(output)) in simulation.monitor.latest_state.registry
+
+
+def test_rotation_to_two_silent_collectors_needs_no_retry(monkeypatch):
+    retry_epochs = []
+
+    def is_dropped(receiver, message):
+        if not isinstance(message, ResultVote) or message.role:
+            return False
+        retry_epochs.extend([message.epoch] * message.is_retry)
+        return receiver in collectors[1:3]
+
+    drop_messages(monkeypatch, is_dropped)
+    simulation = Simulation(create_small_config({"group_count": 2, "era_epochs": 64}, node_count=10))
+    collectors = get_schedule(simulation).list_collectors(0)
+    assert simulation.run_to_epoch(ROTATION_EPOCHS + 3)
+    assert [epoch for epoch in retry_epochs if epoch > ROTATION_EPOCHS] == []
