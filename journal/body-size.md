@@ -13,10 +13,24 @@ hostile leaders and packing. Beyond about 18 s, returning nodes would have waite
 | **3,700 bytes** | Chosen. The byte table counts a body as three quarters full; counting it whole would refuse a payload of 6 kB |
 | One signature for a `Join` and its admission | 50 of 324 bytes. The admission id derives from that signature, so it was not built |
 | A leaver proves its tasks once, after the last | Built. It had sent about three proofs of 122 bytes |
-| One receipt per collector and attempt, and the second collector waits | Built; not yet measured. Blocks had 5.5 receipts, of which two were a period's first (R) |
+| One receipt per collector and attempt, and the second collector waits | Built. Blocks had 5.5 receipts, of which two were a period's first (R) |
 
 Blocks 20 to 43 of a real run with epochs of 21 s held 2.7 kB on average: 1,150 bytes of joins, 850 of receipts, 430 of presences, 200 of proofs and 170 of attendances. A quarter of them were full.
-Longer epochs than about 25 s still overfill the bodies.
+
+## The backlog
+
+That run went on to block 133. From block 50 on, receipts for late claims took 1.0 to 1.7 kB, and most bodies were full. Authors repeated what waited, relays had forgotten it, and
+it spread again. By block 96, a mean node sent 10.5 kB of operations per epoch, 3.7 kB of it to repair bodies. Epochs grew from 21 s to 45, which brought more churn per block (R). My estimate
+above had assumed one further receipt per period; there were three to five.
+
+| Change | Alone |
+|---|---|
+| One receipt per collector and attempt, and fewer changes of the parent | Not measured; that run preceded both |
+| A node holds an operation that still applies for twelve epochs, and forwards no repetition or new version of it | One copy per node in a test of 24 nodes that withholds it for eight blocks (S) |
+| The three roots together admit one body per epoch, not 1.5 | No effect with 45 presences offered per epoch to 130 nodes: 4.7 kB per node before, 4.8 after (S, one seed) |
+| After an epoch with 85% of a body, further receipts wait, and proofs and profiles halve their probability | Not measured |
+
+Above about 25 s per epoch, churn alone fills the bodies. The bytes should then stay flat while joins queue.
 
 ## The burst of presences
 

@@ -71,6 +71,7 @@ Nothing measured that alone, nor the next leader's subscription to a root, which
 | All relays of operations are chosen last | They had 0.5 to 0.9 times the planned rate, and a hop took over 1 s (S) | The upper levels are drawn first |
 | Nodes behind NAT relay first in every mesh | Four of 16 paid 9.5 kB of keepalives in a long task (S) | The majority class relays first |
 | The leader's root replaces its parent | A hostile root delayed the lock by 3.4 s, and the view failed (S, 24 nodes) | Both push |
+| Replies to requests for a body share datagrams with the gossip | They waited behind its backlog. After 21 of 30 nodes had left, two of six seeds exceeded the cap, against none (S) | They have the priority of votes |
 | A silent parent returns once it announces again | One that only announces was the parent in every second epoch | The delay doubles |
 
 In a later view, a leader names only what it held when the epoch began. Full relays may have dropped the rest, and its repair would fall on the fullest windows. This was not measured.
