@@ -48,7 +48,7 @@ Without the changes to grants, closing paths, uploads and advance openings, a re
 - **Closing earlier is safer.** The copies of an aggregator fill together. With only the larger exposure, the locked epoch above took 83 s instead of 55, with 71 overruns instead of 84.
   Credit protects single busy nodes. It cannot save an epoch whose aggregators are all full, so their windows must be lighter beforehand.
 - **Every full node should refuse votes.** At 1,100 nodes, the six roots closed after 56 s of two failed views. The mesh waited 90 s for their renewal, and 403 windows overran.
-  Aggregators that a quorum needs now never refuse.
+  Aggregators that a quorum needs now never refuse. **That gain is unproven:** a second run, with other draws, took 140 s and had 380 overruns, since many lower aggregators were full too.
 - **A lower bound on uploads gives more margin.** With 55 kB instead of 61 as the target, 1,100 nodes took 29 s an epoch instead of 25, and the worst windows stayed at 72 kB.
 - **A dropped message is harmless.** Heartbeats and relayed certificates follow the commit certificate, when both windows are at their fullest. Real attendances missed hundreds of running nodes,
   whose `Presence` operations then filled more windows. Such messages now wait for the new window. That this was the cause is inferred from the code.
@@ -67,3 +67,15 @@ Without the changes to grants, closing paths, uploads and advance openings, a re
 
 **The cap does not hold by construction.** A node that has closed every account still receives 150 to 300 bytes a second: keepalives, first contacts, polls and leased parts.
 It closes about 10 kB below the cap, which lasts 35 to 65 s. An epoch that lasts longer than that after its busiest nodes have filled has overruns.
+
+| Run | Epoch | Median, worst window, kB | Overruns |
+|---|---|---|---|
+| 4,000, real, blocks 10 to 43 | Healthy, 21 s; one in view 1 | 38, 75 | One, of a node that lagged, before its fix |
+| The same, blocks 44 to 133 | Up to 45 s, with a backlog of operations | 50, 78 | Seven; at least two of them lagged |
+| 900, churn of 100% an hour | One view fails after its votes, 37 s; two silent leaders, 39 s | 46, 74; 40, 72 | None |
+| 1,100, 7 kB, the body of 4,000 nodes | Three failed leaders and the default block, 49 s | 41, 77 | None |
+| The same | Two slow views, 60 s | 51, 87 | One, at a root |
+| The same | Two proposals, a lock that 38% do not commit, and another stuck commit phase, 82 s | 58, 173 | 61 |
+| The same, after such an epoch | Two views fail after their votes, and then the default block, 140 s | 71, 247 | 380 |
+
+So an epoch of up to about 50 s keeps the cap, and one of over 60 s does not. In a stuck vote phase, a root receives 20 kB of reports, which only their senders can limit.
