@@ -4,7 +4,8 @@ import pytest
 
 from loom_mesh.chain.byte_table import ByteTable
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.planner import PlanError, create_plan, plan_exchange, sum_windows
+from loom_mesh.chain.planner import PlanError, create_plan, plan_exchange
+from loom_mesh.chain.role_windows import sum_windows
 from loom_mesh.chain.topology import Topology
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget

@@ -7,7 +7,7 @@ from collections import defaultdict
 import msgspec
 import pytest
 
-from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
+from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.exchange.attestation import RoleVoter

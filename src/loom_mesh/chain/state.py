@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from loom_mesh.chain.account_index import AccountIndex
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.caching import cache_latest_call, list_changed_indices
+from loom_mesh.chain.exchange_plan import ExchangePlan
 from loom_mesh.chain.node_ids import NodeIds, create_id_array, toggle_nodes
-from loom_mesh.chain.planner import ExchangePlan
 from loom_mesh.chain.profile_table import ProfileTable, ProfileTableCache
 from loom_mesh.chain.reachability import PeerEntry, PeerTable
 from loom_mesh.chain.records import (

@@ -4,7 +4,8 @@ import math
 from typing import NamedTuple
 
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.planner import DELTAS_PER_WINDOW, SECONDS_PER_DAY, Plan
+from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
+from loom_mesh.chain.planner import SECONDS_PER_DAY, Plan
 from loom_mesh.chain.task_sizes import estimate_min_task_seconds, limit_task_size
 from loom_mesh.cli.speedup_model import count_target_tokens, estimate_token_ratio, list_fixed_seconds
 from loom_mesh.learning.hyperparameters import SHARED_BATCH_INTERVAL, count_shared_sequences

@@ -14,7 +14,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
-from loom_mesh.chain.planner import DELTAS_PER_WINDOW
+from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, TrafficSchedule

@@ -19,8 +19,8 @@ import msgspec
 
 from loom_mesh.chain.absence import can_count_misses
 from loom_mesh.chain.broadcast_trees import Stream
+from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.operations import StateEditor
-from loom_mesh.chain.planner import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.records import (
     Attendance,
     Body,
