@@ -11,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 import msgspec
 
 from loom_mesh.chain.reachability import Reachability
-from loom_mesh.network import bundles, lookup_datagrams, wire
+from loom_mesh.network import lookup_datagrams, wire
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherSuite
@@ -26,7 +26,6 @@ from loom_mesh.network.meter import Admission, Meter
 from loom_mesh.network.pacer import OutboundMessage, Pacer
 from loom_mesh.network.path_messages import (
     AddressRecord,
-    Challenge,
     Confirmation,
     DialRequest,
     Grant,
@@ -34,16 +33,15 @@ from loom_mesh.network.path_messages import (
     LookupReply,
     PathMessage,
     Response,
-    decode_path_message,
 )
 from loom_mesh.network.paths import AMPLIFICATION_FACTOR, PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
+from loom_mesh.network.receiver import Receiver
 from loom_mesh.network.relay import MessageRelay
-from loom_mesh.network.repair import RepairBuffer, select_repairs
+from loom_mesh.network.repair import RepairBuffer
 from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
-_DIAL_BYTES = 39  # Over IPv4.
 _INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_KEEPALIVE_BYTES = 1
@@ -76,7 +74,7 @@ class Endpoint:
         self._socket = socket
         self._introduction, self._is_account_in_doubt = b"", False
         self._on_message = on_message
-        self._on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
+        self.on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
         self._limits = limits
         self._counters: Counter[str] = Counter()
         self._sessions = SessionTable(
@@ -92,6 +90,21 @@ class Endpoint:
         self._connectivity = Connectivity(self._paths, limits)
         self._handshaker = Handshaker(self._paths, limits, self, self._connectivity.tester.record_contact)
         self._relay = MessageRelay(self._paths, self._handshaker, limits.datagram_bytes, self._has_short_queue)
+        self._receiver = Receiver(
+            self,
+            clock,
+            limits,
+            self.budget,
+            self._counters,
+            self._meter,
+            self._flow_control,
+            self._reassembler,
+            self._repair_buffer,
+            self._pacer,
+            self._congestion,
+            self._paths,
+            self._connectivity,
+        )
 
     def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
         """Start to test this node's reachability and to publish its address record."""
@@ -237,7 +250,7 @@ class Endpoint:
         return self._reassembler.get_jitter_seconds()
 
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
-        self._on_over_quota_message = handler
+        self.on_over_quota_message = handler
 
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         if session := self._sessions.open_session(transport_key):
@@ -283,7 +296,7 @@ class Endpoint:
             session, keys, is_registered, plaintext = decrypted
             if is_new := not keys.is_confirmed:
                 self._handshaker.adopt_keys(session, keys, address)
-            self._receive_plaintext(session, is_registered, data, address, plaintext)
+            self._receiver.receive_plaintext(session, is_registered, data, address, plaintext)
             if is_new:
                 self._handshaker.flush_messages(session, address)
         else:
@@ -303,7 +316,7 @@ class Endpoint:
         elif isinstance(message, LookupReply):
             session.path.unanswered_count = 0
             self._paths.handle_lookup_reply(session, message)
-        elif self._admit_path_request(session, is_registered, message):
+        elif self._receiver.admit_path_request(session, is_registered, message):
             session.is_lookup_sessionless, session.path.credit_bytes = True, AMPLIFICATION_FACTOR * byte_count
             self._connectivity.handle_message(session, is_registered, address, message)
 
@@ -316,144 +329,11 @@ class Endpoint:
         else:
             self._counters["unauthenticated_bytes"] += byte_count
 
-    def _receive_plaintext(
-        self, session: Session, is_registered: bool, data: bytes, address: Address, plaintext: bytes
-    ) -> None:
-        kind, byte_count = data[0] & wire.KIND_MASK, wire.count_ip_bytes(data, address)
-        sequence, body = wire.decode_sequence(plaintext), plaintext[wire.SEQUENCE_BYTES :]
-        closed_account, body = wire.split_revocation(data[0], body)
-        self._flow_control.begin_datagram(session, byte_count)
-        is_fragment = kind in (Kind.SHORT_FRAGMENT, Kind.LONG_FRAGMENT)
-        payload, previous_progress_bytes = None, session.inbound_progress_bytes
-        try:
-            fragment = wire.decode_fragment(kind, body) if is_fragment else None
-            if fragment and (message := self._reassembler.get_message(session, sequence)):
-                if message.is_missing(fragment):
-                    self._paths.record_arrival(session, address, len(data), is_newest=False)
-                payload = self._add_fragment(message, fragment, byte_count)
-            elif not session.accept_sequence(sequence):
-                self._discard_duplicate(session, is_fragment, byte_count)
-            else:
-                self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
-                if sequence == session.highest_sequence and wire.is_short_datagram(kind, len(body)):
-                    self._handle_credit(session, closed_account)
-                if fragment:
-                    payload = self._receive_first_fragment(session, is_registered, sequence, fragment, byte_count)
-                elif kind == Kind.MESSAGE:
-                    payload = self._receive_whole_message(session, is_registered, body, byte_count)
-                else:
-                    self._receive_maintenance(session, is_registered, kind, body, address, byte_count)
-            if fragment and not fragment.is_repair:
-                session.received_fragment_count += 1
-                if data[0] & wire.REPORT_FLAG and session.inbound_progress_bytes > previous_progress_bytes:
-                    self._send_report(session, address, sequence, fragment)  # A dropped fragment gets none.
-        except wire.MalformedDatagramError:
-            self._counters["malformed_bytes"] += byte_count
-            self.budget.exclude_dropped(byte_count)
-        self._paths.release_messages(session)
-        if payload is not None and len(payload) <= self._limits.max_message_bytes:
-            for item in bundles.split_payload(payload):
-                self._deliver_payload(session, item)
-        self._flow_control.end_datagram()
-
-    def _handle_credit(self, session: Session, closed_account: int | None) -> None:
-        self._flow_control.handle_credit(session, closed_account)
-        if revocation := session.revocation:
-            self._pacer.cancel_revoked_messages(session, revocation.account)
-
-    def _deliver_payload(self, session: Session, payload: bytes) -> None:
+    def deliver_payload(self, session: Session, payload: bytes) -> None:
         if not self._relay.is_envelope(payload):
             self._on_message(Peer(session.transport_key), payload)
         elif relayed := self._relay.handle_envelope(session, payload):
             self._on_message(Peer(relayed[0]), relayed[1])
-
-    def _discard_duplicate(self, session: Session, is_fragment: bool, byte_count: int) -> None:
-        """The budget counts only the duplicates that this node's own NACKs can have caused."""
-        self._counters["discarded_bytes"] += byte_count
-        if is_fragment and session.expected_duplicate_count:
-            session.expected_duplicate_count -= 1
-        else:
-            self.budget.exclude_dropped(byte_count)
-
-    def _refuse_message(self, session: Session, is_registered: bool, byte_count: int) -> None:
-        self._counters["over_quota_messages"] += 1
-        self._meter.record_refusal(session, is_registered, byte_count)
-
-    def _send_report(self, session: Session, address: Address, sequence: int, fragment: wire.Fragment) -> None:
-        if session.try_record_report(sequence, fragment.fragment_index):
-            fragment_id = wire.compute_fragment_id(sequence, fragment.fragment_index)
-            report = wire.Report(fragment_id, session.received_fragment_count, self._clock.time())
-            self._send_maintenance(session, address, Kind.REPORT, wire.encode_report(report))
-
-    def _receive_whole_message(
-        self, session: Session, is_registered: bool, payload: bytes, byte_count: int
-    ) -> bytes | None:
-        admission = self._meter.admit_message(session, is_registered, byte_count)
-        if admission is Admission.REFUSED:
-            self._refuse_message(session, is_registered, byte_count)
-            if not is_registered:
-                self._on_over_quota_message(Peer(session.transport_key), payload)
-            return None
-        return payload
-
-    def _receive_first_fragment(
-        self, session: Session, is_registered: bool, sequence: int, fragment: wire.Fragment, byte_count: int
-    ) -> bytes | None:
-        if fragment.fragment_count * (len(fragment.data) - 1) > self._limits.max_message_bytes:
-            raise wire.MalformedDatagramError(f"message exceeds max_message_bytes={self._limits.max_message_bytes}")
-        admission = self._meter.admit_message(session, is_registered, fragment.fragment_count * byte_count)
-        if admission is Admission.REFUSED:
-            self._refuse_message(session, is_registered, byte_count)
-            return None
-        message = self._reassembler.open_message(session, sequence, fragment, admission)
-        return self._add_fragment(message, fragment, byte_count)
-
-    def _add_fragment(self, message: PartialMessage, fragment: wire.Fragment, byte_count: int) -> bytes | None:
-        if not message.is_missing(fragment):
-            self._discard_duplicate(message.session, True, byte_count)
-            return None
-        return self._reassembler.add_fragment(message, fragment)
-
-    def _receive_maintenance(
-        self, session: Session, is_registered: bool, kind: int, body: bytes, address: Address, byte_count: int
-    ) -> None:
-        """Handle the transport's own datagrams. Beyond the peer's quota they still take effect but get no reply."""
-        is_within_quota = self._meter.try_spend_quota(session, is_registered, byte_count)
-        if not is_within_quota:
-            self._meter.record_refusal(session, is_registered, byte_count)
-        if kind == Kind.NACK:
-            message = self._repair_buffer.get_message(session, wire.decode_sequence(body))
-            if message is None:
-                if is_within_quota:
-                    self._send_maintenance(session, address, Kind.ABORT, body[: wire.SEQUENCE_BYTES])
-            elif (indices := select_repairs(message, wire.decode_nack(body))) and self.budget.try_spend(
-                TrafficAccount.TRANSPORT, sum(map(message.get_datagram_bytes, indices))
-            ):
-                message.repair_count += len(indices)
-                self._counters["repaired_fragments"] += len(indices)
-                self._pacer.queue_repairs(message, indices)
-        elif kind == Kind.ABORT:
-            if partial_message := self._reassembler.get_message(session, wire.decode_sequence(body)):
-                self._reassembler.discard_message(partial_message)
-        elif kind == Kind.REPORT and session.flow:
-            self._congestion.record_report(session.flow, wire.decode_report(body), self._clock.time())
-            self.uplink_bytes_per_second = self._congestion.mean_rate
-        elif kind == Kind.PATH and is_within_quota:
-            match path_message := decode_path_message(body):
-                case Lookup() | DialRequest() | AddressRecord() | Challenge():
-                    session.is_lookup_sessionless = False
-                    self.record_request(session.transport_key, TrafficAccount.TRANSPORT)
-                    if not self._admit_path_request(session, is_registered, path_message):
-                        return
-            self._connectivity.handle_message(session, is_registered, address, path_message)
-
-    def _admit_path_request(self, session: Session, is_registered: bool, request: PathMessage) -> bool:
-        if isinstance(request, DialRequest) and not is_registered:
-            # Dial-backs bypass `queue_message`, which charges the other replies. Up to two go to the source's host.
-            byte_count = (2 + len(request.addresses)) * _DIAL_BYTES
-            if not self._meter.try_spend_unregistered_quota(byte_count):
-                return False
-        return self._meter.try_count_path_request(session, request)
 
     def _is_sessionless(self, session: Session, message: Lookup | LookupReply) -> bool:
         """A lookup takes a handshake if earlier ones have failed, or its receiver needs this node's ticket."""
@@ -474,7 +354,7 @@ class Endpoint:
         if not (is_funded or self._has_short_queue()):
             return False
         account = None if is_funded else TrafficAccount.TRANSPORT
-        return self._send_maintenance(session, address, Kind.HANDSHAKE, data, account) > 0
+        return self.send_maintenance(session, address, Kind.HANDSHAKE, data, account) > 0
 
     def get_introduction(self, session: Session) -> bytes | None:
         return self._introduction if session.is_key_unknown or self._needs_introduction(session) else None
@@ -483,7 +363,7 @@ class Endpoint:
         """A ticket registers a newcomer even if a flood of new keys has spent their shared quota."""
         session = initiation.session
         if initiation.ticket and not self._sessions.is_registered(session.transport_key):
-            self._on_over_quota_message(Peer(session.transport_key), initiation.ticket)
+            self.on_over_quota_message(Peer(session.transport_key), initiation.ticket)
         is_known = session.is_locally_initiated or self._sessions.is_registered(session.transport_key)
         return self._meter.try_spend_quota(session, is_known, byte_count)
 
@@ -513,7 +393,7 @@ class Endpoint:
         if isinstance(message, Lookup | LookupReply) and self._is_sessionless(session, message):
             data = lookup_datagrams.encode_lookup(session, message, self.get_wall_time())
             max_bytes = max_bytes if self._has_short_queue() else 0
-            return self._send_maintenance(session, address, Kind.HANDSHAKE, data, TrafficAccount.TRANSPORT, max_bytes)
+            return self.send_maintenance(session, address, Kind.HANDSHAKE, data, TrafficAccount.TRANSPORT, max_bytes)
         if self._handshaker.needs_handshake(session, message):
             return self._handshaker.defer_message(session, address, message, max_bytes)
         if not self._has_short_queue() and not isinstance(message, Grant | Confirmation):
@@ -528,7 +408,7 @@ class Endpoint:
         if isinstance(message, Response) and self._flow_control.is_notice_due(session):
             account = TrafficAccount.FINALITY  # After silence, the peer would try to open the path again.
         is_prepaid = isinstance(message, Confirmation)
-        return self._send_maintenance(session, address, Kind.PATH, body, None if is_prepaid else account, max_bytes)
+        return self.send_maintenance(session, address, Kind.PATH, body, None if is_prepaid else account, max_bytes)
 
     def send_datagram(self, data: bytes, address: Address) -> None:
         if self._try_charge_plain_datagram(data, address):
@@ -560,12 +440,12 @@ class Endpoint:
     def _send_nack(self, message: PartialMessage, body: bytes) -> None:
         if address := message.session.path.address:
             account = None if message.admission is Admission.REQUESTED else TrafficAccount.TRANSPORT
-            if self._send_maintenance(message.session, address, Kind.NACK, body, account):
+            if self.send_maintenance(message.session, address, Kind.NACK, body, account):
                 nack = wire.decode_nack(body)
                 count = message.session.expected_duplicate_count + nack.tail_count + len(nack.lost_indices)
                 message.session.expected_duplicate_count = min(count, _MAX_EXPECTED_DUPLICATES)
 
-    def _send_maintenance(
+    def send_maintenance(
         self,
         session: Session,
         address: Address,
