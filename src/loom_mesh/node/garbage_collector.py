@@ -1,6 +1,6 @@
 """Schedules Python's cycle collector, whose thresholds count objects, not bytes or time.
 
-A finished epoch's state machines form reference cycles, which hold its state and can hold its checkpoint. A collection
+A finished epoch's state machines form reference cycles, which hold its chain state but no checkpoint. A collection
 blocks the event loop for a time that grows with the registry. See journal/node-cpu.md.
 """
 
