@@ -63,7 +63,8 @@ With 4,000 real processes at `de10def`, which lacks the precomputation and the l
 ## Memory and start-up
 
 Twenty real nodes with churn held 35 MB at epoch 50, 38 at epoch 300 and 39 at epoch 700. With 4,000, a node held 102 MB at epoch 50 and 110 at
-epoch 100. Sessions take 2 kB each, and a node gained about 2.5 per epoch.
+epoch 100. Sessions take 2 kB each, and a node gained about 2.5 per epoch. We counted the objects of 28 simulated nodes at epochs 20, 44 and 68
+of a mesh of 132. What grew were the sessions, the attestations of one audit run and the latest results, and each has a bound.
 
 A node with a genesis of 4,000 members starts in 4.4 s of CPU time, of which imports without cached bytecode take 2.9. The 90 s that we had seen were the
 launcher and the first block. Decoding all keys blocks the loop for 0.4 s at the first certificates (calculated), so it stays there.

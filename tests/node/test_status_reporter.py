@@ -302,6 +302,9 @@ def test_newcomer_in_a_paused_mesh_is_not_told_that_it_lost_a_vote_log():
         locks = (event for event in simulation.monitor.records.events if event.name == "locked")
         return all(event.fields["epoch"] <= core.ledger.tip_epoch for event in locks)
 
+    assert simulation.run_until(lambda: core.get_status().phase == "registering")
+    for host in simulation.hosts:  # An unregistered node polls for blocks, so it stays behind short epochs.
+        host.job_duration_factor *= 16
     assert simulation.run_until(lambda: core.get_status().phase == "registering" and holds_last_block())
     core.services.votes._log = None  # As after `loom node --invitation`, which creates a key and no log.
     for host in simulation.hosts[:3]:
