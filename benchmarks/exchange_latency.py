@@ -24,8 +24,8 @@ from loom_mesh.chain.byte_table import VOTE_BYTES
 from loom_mesh.chain.records import COMMITMENT_BYTES, Block, BlockContent, list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.vote_tree import get_aggregators
-from loom_mesh.exchange.channel import get_part_account, is_output_stream
 from loom_mesh.exchange.service import Exchange
+from loom_mesh.exchange.streams import get_part_account, is_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Priority

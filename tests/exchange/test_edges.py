@@ -3,8 +3,8 @@
 import statistics
 
 from loom_mesh.chain.schedule import ROTATION_EPOCHS, create_schedule
-from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.exchange.service import Exchange
+from loom_mesh.exchange.streams import get_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import ChunkRequest
 from loom_mesh.network.messages import ResultVote

@@ -7,8 +7,8 @@ import pytest
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.schedule import create_schedule
-from loom_mesh.exchange.channel import get_output_stream
 from loom_mesh.exchange.service import Exchange
+from loom_mesh.exchange.streams import get_output_stream
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkLease, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler

@@ -11,7 +11,8 @@ from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.exchange.attestation import RoleVoter
-from loom_mesh.exchange.channel import Channel, is_output_stream
+from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.streams import is_output_stream
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint, classify_payload
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

@@ -1,28 +1,30 @@
-"""The chunk streams of the exchange, with what a node learns about them from epoch to epoch.
+"""The transfers of the exchange's streams, with what a node learns about them from epoch to epoch."""
 
-A stream has one chunk per epoch: a role's attestation or one of its outputs.
-"""
-
-import functools
 import itertools
 import math
-import random
 from collections import deque
-from collections.abc import Callable, Sequence, Set
-from typing import NamedTuple, TypeVar
+from collections.abc import Callable, Sequence
 
 import msgspec
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
-from loom_mesh.chain.reachability import can_connect, is_public
+from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Record
-from loom_mesh.chain.schedule import MIN_RELAY_WEIGHT, TrafficSchedule
-from loom_mesh.chain.state import Assignment, ChainState
-from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree
-from loom_mesh.chain.vote_tree import VoteTree, create_vote_tree
+from loom_mesh.chain.schedule import TrafficSchedule
+from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.tree_builder import Tree
+from loom_mesh.exchange.peers import BACKUP_COUNT, PeerSelector
+from loom_mesh.exchange.streams import (
+    Route,
+    get_output_stream,
+    get_part_account,
+    is_attestation_stream,
+    is_merged_stream,
+    is_output_stream,
+)
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkKey, ChunkLease
+from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkLease
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
@@ -30,8 +32,6 @@ from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.resolver import QUERIES_PER_ROUND, Resolver
 
 MAX_SUBSCRIBER_COUNT = 8  # Of one stream, unless they are scheduled.
-BACKUP_COUNT = 4
-BACKUP_SAMPLE_SIZE = 48
 PARENT_GRACE = 1.5  # Roofline times of a stage by which a parent that has been delivering may be late.
 INPUT_GRACE = 0.25  # The same for the inputs of two rounds, whose repair no subtree repeats.
 CLIENTS_PER_SOURCE = 5
@@ -42,64 +42,7 @@ PENDING_QUERY_COUNT = 2  # A holder keeps a query until it has the chunk.
 OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long ones.
 EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
 SUBSTITUTE_LOAD_FACTOR = 1.25
-MAX_SPARED_SHARE = 1 / 12  # Of the registry.
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
-
-Decoded = TypeVar("Decoded")
-
-
-def get_attestation_stream(role: int) -> int:
-    return FIRST_EXCHANGE_STREAM + 1 + 2 * role
-
-
-def is_attestation_stream(stream: int) -> bool:
-    return (stream - FIRST_EXCHANGE_STREAM) % 2 == 1
-
-
-def get_output_stream(output: int) -> int:
-    return FIRST_EXCHANGE_STREAM + 2 + 2 * output
-
-
-def is_output_stream(stream: int) -> bool:
-    return stream > FIRST_EXCHANGE_STREAM and not is_attestation_stream(stream)
-
-
-def _is_merged_stream(stream: int, state: ChainState) -> bool:
-    topology = state.assignments[-1].era.exchange.topology
-    return stream >= get_output_stream(topology.group_count * topology.slice_count)
-
-
-def get_part_account(key: ChunkKey, state: ChainState) -> TrafficAccount:
-    """Return the account of the credit. Only a sketch that is three blocks ahead can wait for the next window."""
-    is_optional = key.index > state.epoch + DELTAS_PER_WINDOW and not _is_merged_stream(key.stream, state)
-    return TrafficAccount.EXCHANGE if is_optional else TrafficAccount.BLOCK_DATA
-
-
-def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:
-    try:
-        return msgspec.msgpack.decode(data, type=record_type)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return None
-
-
-@functools.lru_cache(maxsize=2**14)
-def _sample_indices(node_id: int, count: int) -> list[int]:
-    return random.Random(node_id).sample(range(count), min(count, BACKUP_SAMPLE_SIZE))
-
-
-@functools.lru_cache(maxsize=4)
-def _select_spared_nodes(tree: VoteTree) -> Set[int]:
-    """Failed views fill the windows of the upper vote aggregators, so they upload no parts if others can."""
-    nodes = {node for level in tree.levels[2:] for item in level for node in item.aggregators}
-    return nodes if len(nodes) <= MAX_SPARED_SHARE * len(tree.committee) else set()
-
-
-class Route(NamedTuple):
-    """How one chunk travels."""
-
-    key: ChunkKey
-    tree: Tree
-    max_bytes: int
 
 
 class Channel:
@@ -138,10 +81,9 @@ class Channel:
         return -1 if self.local.node_id is None else self.local.node_id
 
     @property
-    def _spared_nodes(self) -> Set[int]:
-        return _select_spared_nodes(
-            create_vote_tree(self.local.state, self.local.state.registry, self.local.plan.uplink_bytes_per_second)
-        )
+    def peers(self) -> PeerSelector:
+        """`local` is replaced after each block, so the selector is not kept."""
+        return PeerSelector(self._transport, self.local, self.resolver.has_failed)
 
     @property
     def task_seconds(self) -> float:
@@ -243,33 +185,12 @@ class Channel:
     def expect_chunk(self, route: Route, accept: Callable[[int, bytes], bool]) -> None:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
-        if parent is not None and self._needs_substitute(route, parent):
-            parent = self._select_substitute(route, parent)
-        if (parent is None or not self._can_reach(parent)) and self.node_id not in tree.sources:
-            backups = self._list_backups(route)
+        if parent is not None and self.peers.needs_substitute(route, parent):
+            parent = self.peers.select_substitute(tree, parent, self._is_merge_input(route.key.stream))
+        if (parent is None or not self.peers.can_reach(parent)) and self.node_id not in tree.sources:
+            backups = self.peers.list_backups(route)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
         self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
-
-    def _needs_substitute(self, route: Route, parent: int) -> bool:
-        is_spared = is_output_stream(route.key.stream) and parent in self._spared_nodes
-        return is_spared or parent not in self.local.state.registry
-
-    def _select_substitute(self, route: Route, parent: int) -> int:
-        """Return a node that is scheduled before this one, so that substitutes form no cycle.
-
-        A relay's is as early as `parent`. A leaf also takes later ones, which have more bytes to spare.
-        """
-        tree = route.tree
-        max_time = tree.arrival_times[parent]
-        if not (tree.child_counts[self.node_id] or self._is_merge_input(route.key.stream)):
-            max_time = max(max_time, tree.arrival_times[self.node_id] - FORWARDING_DELAY)
-        nodes = [node for node, time in tree.arrival_times.items() if time <= max_time]
-        sample = filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes))))
-        registry, spared_nodes = self.local.state.registry, self._spared_nodes
-        return next(
-            (node for node in sample if node in registry and node not in spared_nodes and not self._is_slow(node)),
-            parent,
-        )
 
     def fetch_chunk(
         self,
@@ -322,11 +243,11 @@ class Channel:
     def _can_afford_child(self, node_id: int, route: Route, max_upload_bytes: float) -> bool:
         """A node whose other roles fill its windows would defer the pushes. Few public nodes have no substitute."""
         if is_output_stream(route.key.stream):
-            if self.node_id in self._spared_nodes:
+            if self.node_id in self.peers.spared_nodes:
                 return False
             if not is_public(self.local.state.accounts[self.node_id].profile.reachability):
                 max_upload_bytes = min(max_upload_bytes, self._transport.budget.count_upload_room())
-        if (parent := route.tree.parents.get(node_id)) is not None and self._needs_substitute(route, parent):
+        if (parent := route.tree.parents.get(node_id)) is not None and self.peers.needs_substitute(route, parent):
             max_upload_bytes *= SUBSTITUTE_LOAD_FACTOR  # That child has no scheduled parent to return to.
         return self.count_leased_bytes() + route.max_bytes <= max_upload_bytes
 
@@ -344,53 +265,21 @@ class Channel:
         neighbors = {parent for parent, _ in self.list_parents()}
         return neighbors.union(*(self.server.list_subscribers(stream, epoch) for stream in self._routes))
 
-    def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
-        """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""
-        state, spared_nodes = self.local.state, self._spared_nodes
-        ranks: dict[int, tuple[bool, ...]] = {}
-        best_count = 0
-        for node in filter(self._can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes)))):
-            if best_count >= count:
-                break
-            has_failed = (
-                node in state.missed_heartbeats or node in state.removal_epochs or self.resolver.has_failed(node)
-            )
-            # Public nodes have the least traffic to spare.
-            is_busy = node in spared_nodes or self._is_slow(node)
-            ranks[node] = has_failed, is_busy, is_public(state.accounts[node].profile.reachability)
-            best_count += not any(ranks[node])
-        return sorted(ranks, key=ranks.__getitem__)[:count]
-
-    def list_group_backups(self, schedule: TrafficSchedule) -> list[int]:
-        """Return the members of this node's group that repair the inputs of its merges."""
-        return self.select_peers(schedule.list_fellow_mergers(self.node_id), BACKUP_COUNT)
-
-    def _is_slow(self, node_id: int) -> bool:
-        rate = self.local.state.accounts[node_id].profile.uplink_bytes_per_second
-        return 0 < rate < MIN_RELAY_WEIGHT * self.local.plan.uplink_bytes_per_second
-
-    def _list_backups(self, route: Route) -> list[int]:
-        """A newcomer also uses the newcomers with lower ids, since they may outnumber the era's nodes."""
-        nodes, times = route.tree.receivers, route.tree.arrival_times
-        if self.node_id not in times:
-            nodes = [*nodes, *(node for node in self.local.state.registry if node < self.node_id and node not in times)]
-        return self.select_peers(nodes, BACKUP_COUNT)
-
     def _list_holders(self, route: Route) -> list[int]:
         """A first contact costs as much as ten queries, so neighbors come first and all streams share their backups.
 
         Neighbors that are scheduled earlier come before later ones, so that adopting one delays no subtree.
         """
-        times, neighbors = route.tree.arrival_times, self.list_neighbors(route.key.index)
-        backups, spared_nodes = self._list_backups(route), self._spared_nodes
-        neighbors.update(node for node in backups if self._is_connected(node))
+        peers, times, neighbors = self.peers, route.tree.arrival_times, self.list_neighbors(route.key.index)
+        backups, spared_nodes = peers.list_backups(route), peers.spared_nodes
+        neighbors.update(node for node in backups if peers.is_connected(node))
         known = sorted(neighbors & times.keys(), key=lambda node: (times[node], node ^ self.node_id))
         is_near_sources = self._is_among_first(route, CLIENTS_PER_SOURCE * len(route.tree.sources))
-        sources = self.select_peers(route.tree.sources, 2 * is_near_sources)
-        sources += self.select_peers(route.tree.producers, is_near_sources)
+        sources = peers.select_peers(route.tree.sources, 2 * is_near_sources)
+        sources += peers.select_peers(route.tree.producers, is_near_sources)
         holders = self.resolver.get_parent(route.key.stream), *known, *backups, *sources
         children = self.server.list_subscribers(route.key.stream, route.key.index)
-        reachable = sorted((node for node in holders if node is not None and self._can_reach(node)), key=self._is_slow)
+        reachable = sorted((node for node in holders if node is not None and peers.can_reach(node)), key=peers.is_slow)
         others = [node for node in reachable if node not in children or node in route.tree.producers]
         others = [node for node in others if node not in spared_nodes]
         return others if len(set(others)) >= BACKUP_COUNT else reachable
@@ -398,31 +287,19 @@ class Channel:
     def _is_preferred_source(self, node_id: int) -> bool:
         """A healthy epoch opens no path."""
         elapsed_seconds = self.outbox.time() - self.finalization_time
-        return self._is_connected(node_id) or elapsed_seconds > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
+        return (
+            self.peers.is_connected(node_id) or elapsed_seconds > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
+        )
 
     def _is_among_first(self, route: Route, count: int) -> bool:
         """If all nodes asked the few sources of a missing chunk, the new paths alone would exceed their cap."""
         return self.node_id in itertools.islice(route.tree.arrival_times, count)
 
-    def _can_reach(self, node_id: int) -> bool:
-        first, second = (self.local.state.accounts[node].profile.reachability for node in (self.node_id, node_id))
-        return node_id != self.node_id and (
-            can_connect(first, second) or self._transport.has_relay(self._get_peer(node_id).transport_key)
-        )
-
     def _find_leader(self, epoch: int) -> int | None:
         return next((item.leader for item in self.local.state.assignments if item.epoch == epoch), None)
 
-    def _is_connected(self, node_id: int) -> bool:
-        """A public node with a known address counts only after a handshake."""
-        transport_key = self._get_peer(node_id).transport_key
-        return (
-            self._transport.is_connected(transport_key) and self._transport.get_silent_seconds(transport_key) < math.inf
-        )
-
     def _get_peer(self, node_id: int) -> Peer:
-        account = self.local.state.accounts[node_id]
-        return Peer(account.identity.transport_key)
+        return self.local.get_peer(node_id)
 
     def _read_chunk(self, node_id: int, key: ChunkKey) -> bytes | None:
         return self._chunks.get(key)
@@ -456,7 +333,7 @@ class Channel:
         Two kinds of inputs precede all of them: partial averages, which are few, and those that few nodes produce.
         """
         route, lead = self._routes.get(key.stream), max(0, key.index - self.local.state.epoch)
-        is_merged = _is_merged_stream(key.stream, self.local.state)
+        is_merged = is_merged_stream(key.stream, self.local.state)
         is_scarce = route is not None and len(route.tree.producers) < BACKUP_COUNT
         lead = 0 if (is_merged or is_scarce) and self._is_merge_input(key.stream) else lead - (lead > 1 and is_merged)
         return (
@@ -472,7 +349,7 @@ class Channel:
 
     def is_partial_average(self, stream: int) -> bool:
         """A node sends at most two of these, and a whole slice waits for them, so they are never deferred."""
-        return _is_merged_stream(stream, self.local.state) and self._is_merge_input(stream)
+        return is_merged_stream(stream, self.local.state) and self._is_merge_input(stream)
 
     def _is_merge_input(self, stream: int) -> bool:
         return stream < get_output_stream(self.local.state.assignments[-1].era.exchange.topology.delta_outputs.start)

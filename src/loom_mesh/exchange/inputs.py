@@ -8,8 +8,9 @@ import math
 import statistics
 from collections.abc import Callable
 
-from loom_mesh.exchange.channel import Channel, Route
+from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.deadlines import Deadlines
+from loom_mesh.exchange.streams import Route
 from loom_mesh.overlay.timers import Timers
 
 PENDING_ARRIVAL_SHARE = 3 / 4

@@ -1,7 +1,7 @@
 """The routing table: for each message, the account of its credit, and its receivers with their sender classes."""
 
 from loom_mesh.chain.records import Certificate, Kind
-from loom_mesh.exchange.channel import get_part_account, is_output_stream
+from loom_mesh.exchange.streams import get_part_account, is_output_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, Chunk, ChunkAction, ChunkRequest
 from loom_mesh.network.interface import Peer

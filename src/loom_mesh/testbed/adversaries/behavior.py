@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 from loom_mesh.chain.beacon import draw_integer
 from loom_mesh.chain.records import Aggregate, Body, Kind, Operation, Topic
 from loom_mesh.exchange.attestation import Attestation
-from loom_mesh.exchange.channel import decode_chunk, get_attestation_stream
 from loom_mesh.exchange.epoch_exchange import EpochExchange
+from loom_mesh.exchange.streams import decode_chunk, get_attestation_stream
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Learner, Residual, Task, Update
 from loom_mesh.network.chunks import Chunk

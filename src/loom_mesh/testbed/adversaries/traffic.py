@@ -19,7 +19,7 @@ from loom_mesh.chain.records import (
     list_part_digests,
 )
 from loom_mesh.crypto.hashing import DIGEST_BYTES
-from loom_mesh.exchange.channel import get_output_stream
+from loom_mesh.exchange.streams import get_output_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import (
     MAX_LEASE_LENGTH,

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable
 
 from loom_mesh.chain.records import Certificate
-from loom_mesh.exchange.channel import is_attestation_stream
+from loom_mesh.exchange.streams import is_attestation_stream
 from loom_mesh.network import bundles, lookup_datagrams, wire
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkRequest
 from loom_mesh.network.endpoint import Endpoint
