@@ -11,9 +11,12 @@
 | 30 epochs, after | 1.12 | 1.14 | | | |
 | 10 epochs, at `9e5a461` | 1.13 | 1.20 | 1.10 | | |
 | 30 epochs, at `17c4de2` | | | 1.18 | | |
+| 10 epochs, at `9c9f31e0` | 1.13 | about 1.2 | | | |
 
 The test was widened to 30 epochs. Its original ten pass again with today's draws, so it now runs both, with the same seed and limit.
 
-**Open.** The 15% is no general bound. Seed 1 over ten epochs and seed 2 over 30 are expected failures in
-`tests/exchange/test_exchange.py`. In seed 2 every update merges and no promise breaks. The median epoch grows from 5.65 to 6.65 s, under fast
-leaders too. The likely cause is that a quorum then needs 27 of the 32 fast nodes instead of 27 of 40. No fix was tried.
+**One cause is fixed.** In a direct exchange, a slow source whose own task was unfinished kept its children waiting for the group's sketch. It now relays the sketch from
+another member. That took seed 0 from 1.17 to 1.13 over ten epochs. Seed 2 over 30 epochs passes too, but other changes have altered its draws.
+
+**Open.** The 15% is no general bound. Seed 1 over ten epochs is an expected failure in `tests/exchange/test_exchange.py`. Slow nodes apply
+blocks and vote late, so a quorum needs 27 of the 32 fast nodes instead of 27 of 40.
