@@ -329,6 +329,15 @@ def test_vote_for_one_of_two_blocks_awaits_its_lock_before_the_next_view_gets_on
     assert (mesh.has_voted(Kind.COMMIT, 0, first), mesh.has_voted(Kind.PREPARE, 1, new)) == (is_locked, not is_locked)
 
 
+@pytest.mark.parametrize("block_count", [1, 2])
+def test_aggregator_creates_no_lock_once_it_holds_two_blocks_of_that_leader(mesh, block_count):
+    block = mesh.create_block(0)
+    for item in [block, replace(block, weights_root=bytes(32))][:block_count]:
+        mesh.deliver_messages(mesh.create_proposal(0, item))
+    mesh.deliver_votes(mesh.peers[:QUORUM], Topic(Kind.PREPARE, 1), hash_block(block))
+    assert bool(mesh.host.process.core.consensus.instance.log.lock) == (block_count == 1)
+
+
 def test_second_leader_may_hold_its_delta_one_and_a_half_planned_transfers_later(mesh):
     pacemaker = mesh.host.process.core.consensus.instance.pacemaker
     pacemaker.held_share = 1
