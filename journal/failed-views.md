@@ -44,6 +44,10 @@ With an equivocating first leader in each of 24 epochs of 200 nodes (S, two seed
 | No wait for the lock | 6 | 0.98; 1.01 |
 | A wait of 1.5 phases | 4 | 0.82; 1.11 |
 | That wait lasts at least one planned transfer of a delta, and view 1 at least 1.5 and two phases | 3 | 0.87; 0.78 |
+| Aggregators also drop the prepare votes of a view with two blocks | 2, both without a usable second proposal | 0.84; 0.92 |
+
+The last rule followed an epoch of 82 s with 61 overruns among 1,100 nodes (S). Its lock came 10 s after two proposals, and 38% of the nodes had voted in view 1 by then. A node that has not voted
+awaits no lock, so a lock with a bare quorum cannot be committed. Dropping votes is as safe as losing them. That run was not repeated, and **a hostile root can still complete such a lock.**
 
 Wrong guess: that phases and the measured spread suffice as units. Together they gave view 1 only 5.6 s there, while the nodes' deltas were 9 s apart, so an honest second leader proposed after the third.
 
