@@ -113,6 +113,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Joining without the old ledger](light-client.md)
 - [Old epochs on few nodes](history-replicas.md)
 - [Catching up inside the traffic cap](catch-up.md) †
+- [The steady state of churn at 4,000 nodes](steady-churn.md)
 - [Opening and continuing runs of genesis version 2](released-data.md)
 - [Verifying a chain on many cores](chain-verification.md) †
 

@@ -1,4 +1,7 @@
-"""Which nodes serve downloads. A large mesh has so many that each needs to give only its spare bytes."""
+"""Which nodes serve downloads. A large mesh has so many that each needs to give only its spare bytes.
+
+See journal/steady-churn.md.
+"""
 
 from collections.abc import Set
 
