@@ -51,10 +51,15 @@ in the test bed, which now computes tasks and checkpoints outside the nodes. Tha
 | `dca4115` | 91, 93, 94 | 150, 150, 154 | 95, 98, 105 |
 | `4d6f087` | 72, 76, 82 | 82, 87, 94 | 28 |
 
-With 4,000 real processes at `de10def`, which lacks the precomputation and the last of these changes, the loop took 0.15 s without tasks, and
-0.26 to 0.38 s in epochs of 21 to 45 s with them. Those machines lost up to a sixth of their cores to other tenants.
+The event loop's milliseconds per epoch with 4,000 real processes, one run each. The protocol and the nodes per machine differ too, and the machines
+lost up to a sixth of their cores to other tenants.
 
-| Share of that CPU time (`perf` and `py-spy`; the rows overlap) | |
+| Commit | Without tasks | Blocks 20 to 55 | Blocks 60 to 125 |
+|---|---|---|---|
+| `de10def`, before the precomputation and the shared account index | 150 | 260 to 290 | 300 to 380 |
+| `c879d71` | 105 | 175 to 215 | 215 to 305 |
+
+| Share of the CPU time at `de10def` (`perf` and `py-spy`; the rows overlap) | |
 |---|---|
 | Steps that grow with the registry; half of that are the three trees | About 40% |
 | Kernel | 11% |
