@@ -34,8 +34,9 @@ a part of that gain. The changes of the timers were not measured singly on a mes
 | 64 nodes, 127 epochs, two seeds (S) | 3 epochs; 5 | 10.6, 17; 10.9, 19 |
 | 24 nodes, 287 epochs (S) | 7 | 10.5, 27. Slow epochs for a node that lagged, and omitted groups, caused the tail |
 | 4,000 nodes, 43 epochs (R) | 3, each ending in view 1 without an overrun | 21; the one that we read took 31 |
+| 4,000 nodes, 132 epochs, all but the last rule below (R) | The three in the sampled half ended in view 1. No overrun | 18 to 26 by period; those three took 31 to 35 |
 
-In the simulated ones, the first leader was hostile or no node got a template from it. These runs precede the wait after a second block and the two changes of templates.
+In the simulated ones, the first leader was hostile or no node got a template from it. The first three rows precede the wait after a second block and the two changes of templates.
 
 With an equivocating first leader in each of 24 epochs of 200 nodes (S, two seeds; a tenth of the later leaders equivocate too):
 

@@ -30,6 +30,7 @@ milestones in turns: the copies that existed for robustness now also give resolu
 | 1,100 nodes, after | 1.4 + 1.2 | 1.2 + 1.3 | With the [new broadcast](broadcast-trees.md) |
 
 With 4,000 real processes and before the last step below, the way up took 2.0 to 3.0 s for prepare votes and 1.8 s for commit votes, and a whole phase 5 to 6 s (R, 30 epochs of one run).
+A later run with that step, but at five times the true speed instead of three, took 2.0 to 2.8 and 2.2 s, and 11 to 12 s for both phases (R, eleven epochs). So real runs do not confirm the last step's gain.
 Those times start when 68% of the running nodes have voted, a little before a quorum has. Prepare votes follow the delta, so each further percent of them takes 0.1 s.
 
 ## Each step (M, 1 s)
