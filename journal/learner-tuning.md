@@ -145,7 +145,9 @@ run was below 1.0850. An effect has a noise of about 0.0015, which is 1.5% of `S
 A proxy of width 64 with 32 groups had preferred fewer bits, by 0.006, and so misled again.
 
 **The epochs for a loss.** With 64 groups, 6 kB and tasks of 3,328 tokens, 840 epochs end at 0.9683 (`S` = 6.13), so 0.97 needs 820. By
-[the model](time-to-loss.md), that count varies with the task's size to the power -0.45, and about as much with the payload.
+[the model](time-to-loss.md), that count varies with the task's size to the power -0.45, and about as much with the payload. It predicts 780
+epochs for 3,712 tokens. A second seed with such tasks of uneven sizes, 4% of the sketches missing and a further reset of each group per 512 epochs
+ended at 0.9635 after 800 (`S` = 6.35), which is 720 for 0.97. So seeds differ by more than those faults cost.
 
 ## Rates for a large vocabulary
 
