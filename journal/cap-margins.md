@@ -72,6 +72,7 @@ It closes about 10 kB below the cap, which lasts 35 to 65 s. An epoch that lasts
 |---|---|---|---|
 | 4,000, real, blocks 10 to 43 | Healthy, 21 s; one in view 1 | 38, 83 | One, of a node that lagged, before its fix |
 | The same, blocks 44 to 133 | Up to 45 s, with a backlog of operations | 50, 135 | Seven. The three largest received two or more epochs of parts, so they probably lagged too |
+| 4,000, real, the long run until block 132 | One era change, five epochs in view 1 | Worst 81 | None |
 | 900, churn of 100% an hour | One view fails after its votes, 37 s; two silent leaders, 39 s | 46, 74; 40, 72 | None |
 | 1,100, 7 kB, the body of 4,000 nodes | Three failed leaders and the default block, 49 s | 41, 77 | None |
 | The same | Two slow views, 60 s | 51, 87 | One, at a root |

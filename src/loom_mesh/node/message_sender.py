@@ -5,10 +5,13 @@ import dataclasses
 import msgspec
 
 from loom_mesh.chain.records import Certificate, Kind
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import ChunkLease
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
+    Announcement,
     BlockTemplate,
+    BroadcastMessage,
     BroadcastSubscription,
     Claim,
     Contribution,
@@ -47,24 +50,27 @@ class MessageSender:
             rest = dataclasses.replace(effect, receivers=refused)
             services.outbox.call_later(hop_seconds, lambda: self.send_message(rest, attempt + 1))
 
-    def _send_copies(self, effect: SendMessage) -> tuple[Peer, ...]:
+    def _send_copies(self, effect: SendMessage) -> tuple[int | Peer, ...]:
         """Return the receivers whose copies were refused."""
         local, transport = self._services.local, self._services.transport
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
         credit_account = self._router.get_account(effect.message)
-        account = find_charged_account(effect.message) or effect.account
-        refused = []
+        usual_account = find_charged_account(effect.message) or effect.account
+        is_broadcast, refused = isinstance(effect.message, BroadcastMessage | Announcement), []
         for receiver in effect.receivers:
             if receiver == local.node_id:
                 continue
             peer = local.get_peer(receiver) if isinstance(receiver, int) else receiver
             has_credit = not transport.is_throttled(peer.transport_key, credit_account)
+            is_voter = not isinstance(receiver, int) or receiver in local.state.registry
+            # A leaver still follows the views, but its copies end no epoch, so they leave the reserve.
+            account = usual_account if is_voter or not is_broadcast else TrafficAccount.RETRY
             if has_credit and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
                 transport.budget.message_bytes["sent", type(effect.message), account] += byte_count
                 transport.send_message(
                     peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
                 )
             else:
-                refused.append(peer)
+                refused.append(receiver)
         return tuple(refused)
