@@ -30,7 +30,13 @@ above had assumed one further receipt per period; there were three to five.
 | The three roots together admit one body per epoch, not 1.5 | No effect with 45 presences offered per epoch to 130 nodes: 4.7 kB per node before, 4.8 after (S, one seed) |
 | After an epoch with 85% of a body, further receipts wait, and proofs and profiles halve their probability | Not measured |
 
-Above about 25 s per epoch, churn alone fills the bodies. The bytes should then stay flat while joins queue.
+With all of them, a second run had epochs of 18.5 s up to block 50, and 22 to 26 s up to block 128 (R; other parts had changed too). A node sent 4.3 kB of operations per epoch at first, up to 8.7 kB
+while the bodies were full, and 5.3 kB afterwards. Subscriptions fell from 135 bytes per epoch to 31 to 51.
+
+- **Receipts are still 40% of a body,** about ten per block: one for nearly every attempt of each period, because a quarter of the members train far behind.
+- **Full bodies exceed the relays' guarantee.** Their 90th percentile stays at 12 kB, so they drop pushes, and up to 2.8 kB per node return as repairs of the body. With a guarantee of 20% of the window
+  instead of 16%, the median share of nodes that requested fell from 41% to 30%, but the mean node sent 6% more (S, 130 nodes, one seed). It was not adopted.
+- Above about 25 s per epoch, churn alone fills the bodies (C).
 
 ## The burst of presences
 
@@ -46,7 +52,8 @@ Once full windows dropped heartbeats, attendances missed 15 to 35% of the nodes.
 
 These were found by reading the code beside the run's ledger, and changed together with the causes of the lost heartbeats. The next run had 1 to 18 presences per block, and missed under 5% of the nodes.
 
-**Cost.** Attackers that miss heartbeats on purpose can make an honest suspect wait until its fifth miss. That leaves seven blocks for its `Presence` instead of nine.
+**Cost.** Attackers that miss heartbeats on purpose can make an honest suspect wait until its fifth miss. That leaves seven blocks for its `Presence` instead of nine. The
+bound on honest evictions was not calculated again.
 
 Hostile attendances and departures used to take most of a body at 1,000 nodes. With the larger body, and without the attendances that clear no suspect, they take under half.
 Attackers that collect three misses first can still get theirs included.

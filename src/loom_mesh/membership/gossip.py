@@ -19,6 +19,7 @@ import msgspec
 
 from loom_mesh.chain.absence import can_count_misses
 from loom_mesh.chain.broadcast_trees import Stream
+from loom_mesh.chain.credit import RECEIPT_DELAY_EPOCHS
 from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
@@ -102,6 +103,13 @@ def _is_urgent(state: ChainState, operation: Operation) -> bool:
     return isinstance(operation, QuorumOperation) and not is_routine(state, operation)
 
 
+def _is_overdue_receipt(state: ChainState, operation: Operation) -> bool:
+    """A small mesh promises prompt credit, so a late receipt does not wait until it has spread."""
+    if not (isinstance(operation, Receipt) and needs_prompt_credit(state)):
+        return False
+    return state.epoch >= operation.last_epoch + RECEIPT_DELAY_EPOCHS
+
+
 class OperationGossip:
     def __init__(
         self,
@@ -183,10 +191,11 @@ class OperationGossip:
         return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]
 
     def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
-        """An operation that has not spread yet lengthens the outline, which only a few of the quorum's are worth."""
+        """An operation that has not spread yet lengthens the outline, which only a few are worth."""
         pool, spread, timing = self._collect_waiting(state), self.list_spread_operations(), self._local.timing
         for operation_id, item in self._forwarded.items():
-            if item.is_urgent and classify_operation(state, item.operation) == SUSPECT_CLASS:
+            is_suspect = item.is_urgent and classify_operation(state, item.operation) == SUSPECT_CLASS
+            if is_suspect or _is_overdue_receipt(state, item.operation):
                 pool.add_operation(operation_id, item.operation)  # It is verified, so no sender answers for it.
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
