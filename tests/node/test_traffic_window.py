@@ -1,8 +1,11 @@
 from types import SimpleNamespace
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
+from loom_mesh.network.interface import Peer
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import Timing
@@ -118,3 +121,16 @@ def test_node_that_is_two_epochs_behind_ends_no_window_early(monkeypatch):
     assert simulation.run_to_epoch(14)
     assert max(window.epoch_count for window in windows) > 1
     assert all(window.mesh_epoch_count <= window.epoch_count + 1 for window in windows)
+
+
+def test_member_that_forges_later_commit_certificates_does_not_keep_a_node_catching_up():
+    simulation = Simulation(create_small_config(node_count=8))
+    attacker, victim = simulation.hosts[0].process.core, simulation.hosts[7].process.core
+    for epoch in range(2, 13):
+        assert simulation.run_to_epoch(epoch)
+        certificate = simulation.monitor.chain[epoch].entry.certificate
+        forged = replace(certificate, topic=replace(certificate.topic, epoch=victim.tip.state.epoch + 4))
+        victim.handle_message(Peer(attacker.local.key.transport_key), msgspec.msgpack.encode(forged))
+    events = simulation.monitor.records.events
+    flags = {fields["epoch"]: fields["is_live"] for _, host, name, fields in events if (host, name) == (7, "finalized")}
+    assert all(flags[epoch] for epoch in range(9, 12))

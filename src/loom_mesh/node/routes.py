@@ -77,7 +77,7 @@ def _add_consensus_routes(
             certificate.topic.kind == Kind.COMMIT
             and 1 < certificate.topic.epoch - services.tip.state.epoch <= MAX_LAG_EPOCHS
         ):
-            services.outbox.emit(LaterCommitReceived(certificate.topic.epoch))
+            services.outbox.emit(LaterCommitReceived(node_id, certificate.topic.epoch, certificate.digest))
 
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
     router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
