@@ -101,4 +101,7 @@ Per node and epoch (C). A tenth of the leaders is hostile (`h`), and so are 13% 
 
 The [later choice of aggregators](vote-latency.md#who-aggregates) raises `q` to 24% if all attackers declare the preferred class, and then `p` is 0. The first row becomes 0.083, 2e-8 and 2.6e-7.
 
+Where no witnesses report, a `Presence` now waits for a draw until the fifth miss if many nodes have as many misses, which attackers can arrange.
+Two of the last six misses then need only `h + (1 - h) p²`. That multiplies the twelve misses of the first two rows by up to 3.5, to 1.4e-7 behind a symmetric NAT (C).
+
 Both assume that honest aggregators run, and that the `Presence` reaches the honest witnesses. In 16 epochs with 256 nodes, no running honest node missed two attendances in a row (S).

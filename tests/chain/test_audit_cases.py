@@ -119,6 +119,17 @@ def test_churn_in_groups_of_one_node_raises_no_alarm(create_chain, monkeypatch):
     assert audits.passed_count >= 300 and audits.abandoned_epochs and audits.dropped_count == 0
 
 
+@pytest.mark.xfail(strict=True, reason="A leader that withholds its block gets the sample of merges drawn again.")
+def test_sample_of_merges_does_not_depend_on_the_view_of_the_next_block(create_chain):
+    chain = create_chain(**GOSSIP, audit_fraction=0.5)
+    append_unsampled_blocks(chain)
+    for _ in range(16):
+        states = [chain.rules.apply_entry(chain.state, chain.create_entry(view=view)) for view in (0, 1)]
+        first, second = ([(case.epoch, case.role) for case in list_merge_cases(state)] for state in states)
+        assert first == second
+        chain.append_block()
+
+
 @pytest.mark.parametrize("is_merge", [True, False], ids=["merge", "run"])
 @pytest.mark.parametrize("leader_index", range(3))
 def test_leaders_that_withhold_their_blocks_do_not_hide_forgeries(create_chain, is_merge, leader_index):

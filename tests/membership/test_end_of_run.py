@@ -5,7 +5,6 @@ import pytest
 from tests.membership.test_late_credit import count_tasks, read_credit, start_simulation
 
 FINAL_EPOCH = 10
-WITHOUT_AUDITS = {"audit_fraction": 0.0}  # A sampled case delays the end until its verdicts.
 
 
 def finish_run(simulation, hosts):
@@ -14,7 +13,7 @@ def finish_run(simulation, hosts):
 
 
 def test_stopped_member_does_not_delay_the_end():
-    simulation = start_simulation(FINAL_EPOCH, mesh_settings=WITHOUT_AUDITS)
+    simulation = start_simulation(FINAL_EPOCH)
     *hosts, stopped = simulation.hosts
     assert simulation.run_to_epoch(FINAL_EPOCH - 2)
     simulation.stop_process(stopped)
@@ -24,7 +23,7 @@ def test_stopped_member_does_not_delay_the_end():
 
 @pytest.mark.parametrize("slowdown", [2, 200])
 def test_last_task_of_a_slow_member_earns_credit_even_after_the_end(slowdown):
-    simulation = start_simulation(FINAL_EPOCH, mesh_settings=WITHOUT_AUDITS, training_seconds=5)
+    simulation = start_simulation(FINAL_EPOCH, training_seconds=5)
     observer, slow = simulation.hosts[0], simulation.hosts[-1]
     assert simulation.run_until(lambda: count_tasks(simulation, slow) == FINAL_EPOCH - 2)
     slow.job_duration_factor = slowdown

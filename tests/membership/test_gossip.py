@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.broadcast_trees import Stream
 from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
+from loom_mesh.chain.relay_tree import RelayTree
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.membership.pool import OperationPool
@@ -170,8 +171,15 @@ def test_node_whose_sources_all_eclipse_it_and_whose_heartbeats_are_lost_stays_r
     for node_id in attackers:
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("eclipse",)))
     monkeypatch.setattr(consensus.broadcast._sources, "_draw_backups", lambda _: list(attackers))
+    list_sources = RelayTree.list_sources
+    monkeypatch.setattr(
+        RelayTree,
+        "list_sources",
+        lambda tree, node_id: attackers[:1] if node_id == leaf else list_sources(tree, node_id),
+    )
     monkeypatch.setattr(consensus, "_send_heartbeat", lambda epoch: None)
-    assert simulation.run_to_epoch(2 * EVICTION_MISS_COUNT)
+    for epoch in range(2, 2 * EVICTION_MISS_COUNT + 1):
+        assert simulation.run_to_epoch(epoch) and set(consensus.broadcast.sources) <= set(attackers)
     states = [block.state for block in simulation.monitor.chain.values()]
     assert any(state.missed_heartbeats.get(leaf, 0) >= 3 for state in states)
     assert all(leaf in state.registry for state in states) and simulation.monitor.records.violations == []

@@ -21,8 +21,8 @@ from tests.sync.test_old_epochs import store_initial_weights
 from tests.sync.test_retired_runs import open_reader
 
 
-def start_simulation(final_epoch=None, node_count=6, mesh_settings=None, **settings):
-    mesh_settings = {"group_count": 1, "era_epochs": 256, "final_epoch": final_epoch} | (mesh_settings or {})
+def start_simulation(final_epoch=None, node_count=6, **settings):
+    mesh_settings = {"group_count": 1, "era_epochs": 256, "final_epoch": final_epoch}
     return Simulation(create_small_config(mesh_settings, node_count=node_count, **settings))
 
 

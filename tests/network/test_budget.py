@@ -5,7 +5,7 @@ import pytest
 
 from loom_mesh.network.budget import OPENING_BYTES, TrafficAccount, TrafficBudget
 
-LIMIT_BYTES, CAP_BYTES = 100_000, 105_263
+LIMIT_BYTES, CAP_BYTES = 100_000, 105_000
 
 
 @pytest.fixture
@@ -18,9 +18,10 @@ def budget(counters):
     return TrafficBudget(LIMIT_BYTES, counters)
 
 
+@pytest.mark.parametrize("reserve_bytes", [0, 10_000])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counters, seed):
-    budget.set_view_reserve(10_000)
+def test_no_account_spends_beyond_the_cap_in_any_order_of_events(budget, counters, seed, reserve_bytes):
+    budget.set_view_reserve(reserve_bytes)
     generator, reservations = random.Random(seed), {}
     for key in range(2000):
         account, byte_count, is_spent = generator.choice(list(TrafficAccount)), generator.randrange(1, 2000), False

@@ -139,20 +139,22 @@ def test_tree_loses_its_silent_relays_and_survives_new_keys_for_all_nodes(create
 
 def test_distant_subscribers_neither_displace_near_ones_nor_raise_the_traffic_of_a_relay(create_mesh):
     mesh = create_mesh(100, 300)
-    for sender, relay in itertools.product(range(300, 400), mesh.tree.roots):
+    for sender, relay in itertools.product(range(300, 400), {*mesh.tree.roots, *mesh.trees.core}):
         mesh.deliver_message(sender, relay, BroadcastSubscription(DeliveryMode.PUSH, 1))
     assert mesh.run_epoch(origin=399) == 400
-    assert max(mesh.count_messages(Certificate).values()) <= COPY_FACTOR * (MAX_COPY_COUNT)
+    assert max(mesh.count_messages(Certificate).values()) <= COPY_FACTOR * MAX_COPY_COUNT
 
 
-def test_false_announcements_cause_few_requests(create_mesh):
+@pytest.mark.parametrize("has_subscribers", [False, True])
+def test_false_announcements_cause_few_requests(create_mesh, has_subscribers):
     mesh = create_mesh(32)
-    leaf = next(node for node, item in enumerate(mesh.broadcasts) if not item.get_neighbors().subscribers)
-    for sender, index in itertools.product(set(range(32)) - {leaf}, range(100)):
+    counts = [len(item.get_neighbors().subscribers) for item in mesh.broadcasts]
+    target = counts.index(max(counts) * has_subscribers)
+    for sender, index in itertools.product(set(range(32)) - {target}, range(100)):
         announcement = Announcement(Topic(Kind.PROPOSE, 1), bytes([index]))
-        mesh.network.schedule_event(leaf, 0, mesh.deliver_message, sender, leaf, announcement)
+        mesh.network.schedule_event(target, 0, mesh.deliver_message, sender, target, announcement)
     mesh.network.scheduler.advance_time(100)
-    assert 0 < mesh.count_messages(BroadcastRequest).total() <= SOURCE_COUNT * MAX_OPEN_ANNOUNCEMENTS
+    assert 0 < mesh.count_messages(BroadcastRequest).total() <= (SOURCE_COUNT + counts[target]) * MAX_OPEN_ANNOUNCEMENTS
 
 
 def test_public_nodes_outside_the_core_supply_only_nodes_that_cannot_punch_holes(create_mesh):

@@ -196,7 +196,7 @@ def _sample_cases(state: ChainState, config: MeshConfig, last_epoch: int) -> lis
 
 
 def _is_abandoned(case: AuditCase, state: ChainState) -> bool:
-    """Return whether so few mergers remain that none need be honest. Its captors cannot make the others leave."""
+    """Return whether so few mergers remain that none need be honest. In long epochs, churn alone causes that."""
     remaining = _select_running_nodes(state).intersection(case.members[: case.merger_count])
     return bool(case.merge_role) and 3 * len(remaining) <= case.merger_count
 
