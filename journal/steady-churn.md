@@ -52,10 +52,22 @@ While at most two peers have answered, a poll goes to one of them first, and dow
 it never met a third peer. That fits the counters, and a test reproduces it; the node's own log was not kept. With a genesis of which 45% of the public nodes are gone, a quarter of all
 newcomers would get so few replies to their first six polls. Such a node now polls two peers.
 
+## Three waits that two failing tests showed
+
+Simulated, one seed each, in meshes of four nodes.
+
+| Wait | Change | Before | After |
+|---|---|---|---|
+| The delta after the tip waited for an exchange that had ended, so a node stayed three epochs behind | It is fetched at once if the ledger holds a later entry | A restored member follows from epoch 52 | 27 |
+| A server's offer for the next window named the latest request, which was an entry | It keeps the delta or snapshot | A newcomer behind a symmetric NAT reaches the tip at epoch 220 | 190 |
+| A server spent its last bytes, and could not refuse the open requests. They timed out, and the requester ignored its offers for two epochs | It keeps 1 kB for such a peer | 190 | 120 |
+
+More inbound credit for that peer's requests gave only 210, and was not adopted. The last change was measured together with the first.
+
 ## Measurements
 
 Simulated: the benchmark with a payload of 9 kB, a snapshot every 8 epochs, and 60% churn an hour, which gives each node the serving load of 4,000 nodes. Newcomers were forced to take
-the snapshot of 2.1 MB. One seed each, before the fix above. The rows of the table of changes were not measured singly.
+the snapshot of 2.1 MB. One seed each, before the four fixes above. The rows of the table of changes were not measured singly.
 
 | | Epochs | Registered, banned | Snapshot loaded after: median, worst | Mean epoch | Violations |
 |---|---|---|---|---|---|

@@ -167,7 +167,7 @@ class BlockAssembler:
         target.is_certified = True
         target.callbacks.append(on_fetched)
         delay = self._exchange.estimate_transfer_seconds() if self._exchange else 0
-        self._timers.schedule("fetch", delay, self._allow_fetching)
+        self._timers.schedule("fetch", delay, self.allow_fetching)
         self.continue_assembly()
 
     def continue_assembly(self) -> None:
@@ -295,7 +295,8 @@ class BlockAssembler:
     def _handle_blob(self, digest: bytes) -> None:
         self.continue_assembly()
 
-    def _allow_fetching(self) -> None:
+    def allow_fetching(self) -> None:
+        """Stop waiting for the exchange."""
         if self._target and self._target.is_certified:
             self._target.may_fetch = True
             self.continue_assembly()

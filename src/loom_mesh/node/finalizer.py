@@ -69,6 +69,8 @@ class Finalizer:
             entry = self._services.archive.read_entry(self._services.tip.state.epoch + 1)
             self.assembler.add_entry(entry)
             self._await_block(entry.certificate, is_live=False)
+            if self._ledger.stored_epoch > entry.block.epoch and self.assembler:  # Its exchange has ended.
+                self.assembler.allow_fetching()
 
     def _derive_block(self, effect: DeriveBlock) -> None:
         if self.assembler and effect.template.epoch == self._services.tip.state.epoch + 1:

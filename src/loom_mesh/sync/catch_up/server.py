@@ -49,6 +49,7 @@ REPAIR_QUOTA_PARTS = 16  # Repairing nodes alternate after this much.
 VOTER_WINDOW_PARTS = 2  # Each, in addition to this server's share of the urgent quota.
 MAX_COPY_COUNT = 2  # Of one chunk to one peer, until the limits of voters renew.
 MAX_REFUSAL_COUNT = 2  # To one peer beyond those limits, which is as many requests as it has open.
+REFUSAL_RESERVE_BYTES = 10 * STATUS_BYTES  # For a chunk's headers, and four more requests with their refusals.
 VOTER_RENEWAL_WINDOWS = 4  # In an overdue epoch, only every this many windows renew the limits.
 MAX_SHORTAGE_COUNT = 16  # Of windows too full for one chunk, less the others. From half of it, SYNC has a quota.
 # Shares of a requester's usage that each window subtracts.
@@ -59,7 +60,7 @@ DOWNLOAD_USAGE_DECAY = 1 / 256
 @dataclass
 class _Download:
     start_index: int  # The snapshot interval of its first request, on which servers mostly agree.
-    key: ChunkKey  # Of its latest request.
+    key: ChunkKey  # The next window offers it.
     idle_window_count: int = 0
     is_repair: bool = False
 
@@ -149,7 +150,9 @@ class SyncServer:
         if not self._bypasses_order(peer, key):
             start_index = self._state.epoch // self._archive.layout.state_interval_epochs
             download = self._downloads.setdefault(peer, _Download(start_index, key))
-            download.key, download.idle_window_count = key, 0
+            if key.stream != Stream.ENTRY or download.key.stream not in (Stream.DELTA, Stream.SNAPSHOT):
+                download.key = key  # Those two streams wait for the next window's offer, and entries do not.
+            download.idle_window_count = 0
             download.is_repair = self._is_voting(peer)
             if len(self._downloads) > MAX_DOWNLOAD_COUNT:
                 del self._downloads[max(self._downloads, key=self._get_rank)]
@@ -323,6 +326,8 @@ class SyncServer:
         if 0 < self._overdue_count < LONG_PAUSE_WINDOWS and self._state.find_node_id(peer) not in self._state.registry:
             return None
         reserved_bytes = 0 if self._is_preferred(peer, key) else self._archive.layout.delta_bytes // 2
+        if self._reaches_only_public_nodes(peer):  # After a timeout, it would ignore its only server's next offers.
+            reserved_bytes = max(reserved_bytes, REFUSAL_RESERVE_BYTES)
         plan = self._archive.rules.genesis.plan
         # A peer behind a symmetric NAT has only the public nodes as servers, and together they must outrun the chain.
         if len(self._state.roster.public_nodes) >= MIN_LIMITED_SERVER_COUNT:
