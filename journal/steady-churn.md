@@ -73,7 +73,7 @@ the snapshot of 2.1 MB. One seed each, before the four fixes above. The rows of 
 |---|---|---|---|---|---|
 | 130 nodes, with guaranteed shares and all repair | 128 | 119, 3 | 485 s, 645 s | 16.4 s | 0 |
 | 130 nodes, now | 128 | 120, 4 | 451 s, 793 s | 15.7 s | 0 |
-| 200 nodes, now | 96 | 187, 6 | 307 s, 454 s | 14.3 s | 0 |
+| 200 nodes, now | First 96 | 187, 6 | 307 s, 454 s | 14.3 s | 0 |
 
 These meshes have few full nodes, so they show only that the guarantees were not needed. No download selected a second snapshot: servers keep six, and those in use.
 
