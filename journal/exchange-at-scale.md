@@ -70,4 +70,7 @@ sixth take over 10. Their parents relay operations, which go first, on uplinks t
 41 to 34 s, more than with any option above.
 
 A merger whose window does not advance receives two epochs of pushes, since each of its eleven parents needs a revocation of its own. Five of the seven overruns
-in 133 real epochs were at mergers. The first epochs of that run's second era took 45 to 50 s, in a mesh that was congested already; lost leases may explain it.
+in 133 real epochs were at mergers. The next run had none in 132 epochs. In both, the second era's first epochs took 44 to 50 s; [one cause](bugs/leases-of-another-era.md) is fixed.
+
+In that later run, half of the nodes had the delta 14.5 s after the median attestation of a slice, and 10 s after the 90th percentile. A quarter of the members
+stopped training within an era, since the slowest 30% need 18 s or more for a task. That costs receipts but no tokens, because a group's members share one task.

@@ -11,12 +11,12 @@
 | 30 epochs, after | 1.12 | 1.14 | | | |
 | 10 epochs, at `9e5a461` | 1.13 | 1.20 | 1.10 | | |
 | 30 epochs, at `17c4de2` | | | 1.18 | | |
-| 10 epochs, at `9c9f31e0` | 1.13 | about 1.2 | | | |
+| 10 epochs, at `ddce9e74` | 1.12 | 1.145 | 1.19 | 1.13 | 1.152 |
 
 The test was widened to 30 epochs. Its original ten pass again with today's draws, so it now runs both, with the same seed and limit.
 
 **One cause is fixed.** In a direct exchange, a slow source whose own task was unfinished kept its children waiting for the group's sketch. It now relays the sketch from
-another member. That took seed 0 from 1.17 to 1.13 over ten epochs. Seed 2 over 30 epochs passes too, but other changes have altered its draws.
+another member. That took seed 0 from 1.17 to 1.13 over ten epochs. Seed 1, and seed 2 over 30 epochs, pass too, but other changes have altered their draws.
 
-**Open.** The 15% is no general bound. Seed 1 over ten epochs is an expected failure in `tests/exchange/test_exchange.py`. Slow nodes apply
+**Open.** The 15% is no general bound: eight seeds give 1.07 to 1.19, and three exceed it. Seed 2 over ten epochs is an expected failure in `tests/exchange/test_exchange.py`. Slow nodes apply
 blocks and vote late, so a quorum needs 27 of the 32 fast nodes instead of 27 of 40.

@@ -1,8 +1,12 @@
 """What keeps parts and votes on their usual edges when budgets are tight, parents leave or collectors rotate."""
 
 import statistics
+from collections import Counter
+
+import pytest
 
 from loom_mesh.chain.schedule import ROTATION_EPOCHS, create_schedule
+from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
@@ -41,6 +45,23 @@ def test_both_merges_precede_the_previous_block_although_no_window_has_spare_byt
     chain, events = simulation.monitor.chain, simulation.monitor.records.events
     merges = [(time, fields["epoch"]) for time, _, name, fields in events if name == "merged" and fields["stage"] == 2]
     assert statistics.fmean(time < chain[epoch - 1].time for time, epoch in merges if 9 <= epoch <= 14) > 0.5
+
+
+@pytest.mark.slow
+def test_first_epochs_of_an_era_reserve_no_bytes_for_the_leases_of_another_era(monkeypatch):
+    publish_chunk, reserved_bytes = Channel.publish_chunk, Counter()
+
+    def record_reserve(channel, route, *arguments):
+        reserved_bytes[route.key.index] += channel._count_unsent_bytes(route.key.index)
+        publish_chunk(channel, route, *arguments)
+
+    monkeypatch.setattr(Channel, "publish_chunk", record_reserve)
+    mesh_settings = ONE_ROUND | {"max_fan_in": 2, "pipeline_depth": 3, "era_epochs": 32}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=24))
+    assert simulation.run_to_epoch(35)
+    assert simulation.monitor.latest_state.assignments[0].era.start_epoch == 33
+    usual_bytes = statistics.fmean(reserved_bytes[epoch] for epoch in range(12, 30))
+    assert statistics.fmean(reserved_bytes[epoch] for epoch in (33, 34, 35)) < 1.5 * usual_bytes
 
 
 def test_children_of_a_departed_parent_get_another_one_without_a_repair(monkeypatch):

@@ -254,8 +254,14 @@ class Channel:
     def count_leased_bytes(self) -> int:
         """Return the bytes that this node pushes per epoch."""
         epoch = self.local.state.assignments[-1].epoch
-        routes = self._routes.items()
-        return sum(route.max_bytes * len(self.server.list_subscribers(stream, epoch)) for stream, route in routes)
+        return sum(
+            route.max_bytes * len(self.server.list_subscribers(route.key.stream, epoch))
+            for route in self._list_routes(epoch)
+        )
+
+    def _list_routes(self, epoch: int) -> list[Route]:
+        """Leave out the streams that this node left before `epoch`. Their leases outlast an era, but cause no push."""
+        return [route for route in self._routes.values() if route.key.index >= epoch]
 
     def list_parents(self) -> list[tuple[int, Route]]:
         parents = ((self.resolver.get_parent(stream), route) for stream, route in self._routes.items())
@@ -321,10 +327,10 @@ class Channel:
     def _count_unsent_bytes(self, end_epoch: int) -> int:
         """Return the bytes of the epochs before `end_epoch` that this node has yet to push."""
         return sum(
-            route.max_bytes * len(self.server.list_subscribers(stream, epoch))
+            route.max_bytes * self.server.count_leases(key)
             for epoch in range(self.local.state.epoch + 1, end_epoch)
-            for stream, route in self._routes.items()
-            if ChunkKey(stream, epoch) not in self._chunks
+            for route in self._list_routes(epoch)
+            if (key := ChunkKey(route.key.stream, epoch)) not in self._chunks
         )
 
     def _get_priority(self, key: ChunkKey) -> Priority:

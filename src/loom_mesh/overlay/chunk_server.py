@@ -81,6 +81,10 @@ class ChunkServer(Generic[PeerId]):
         """Return the peers whose leases reach `index` or later ones."""
         return [peer for peer, (_, indices) in self._leases.get(stream, {}).items() if indices and indices[-1] >= index]
 
+    def count_leases(self, key: ChunkKey) -> int:
+        """Return the number of peers to which the chunk `key` is pushed."""
+        return sum(key.index in indices for _, indices in self._leases.get(key.stream, {}).values())
+
     def add_lease(self, peer: PeerId, lease: ChunkLease, rank: float) -> None:
         """Accept `lease`, which leaves earlier indices leased. Subscribers get a chunk in ascending order of `rank`."""
         stream, first = lease.key.stream, lease.key.index
