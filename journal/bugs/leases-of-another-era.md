@@ -10,4 +10,5 @@ chunks never exist. The sketches lost their funding and waited for the next wind
 **Fix.** Only leases of that very epoch count, on streams that the node still has. At 32 simulated nodes, the mean reserve in an era's first epoch fell from 3.7 to
 0.9 kB, the usual value. `tests/exchange/test_edges.py` covers it.
 
-**Not shown.** That this was the whole delay at 4,000 nodes. Parents that have failed since the draw also need repairs then.
+**Not shown.** That this was the delay at 4,000 nodes. At 200 simulated nodes in 16 groups, an era starts without a delay both before and after the fix.
+Parents that have failed since the draw also need repairs then.
