@@ -83,7 +83,7 @@ def drop_locks(monkeypatch, view_count, epochs=(8,)):
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("outbound_only_fraction", "failure_count", "seed", "is_open"),
-    [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, True), (0, 6, 1, True), (0.8, 3, 0, True)],
+    [(0, 3, 0, False), (0.8, 1, 0, False), (0, 6, 0, True), (0, 6, 1, True), (0.8, 3, 0, False), (0.8, 3, 3, True)],
 )
 def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
     monkeypatch, request, outbound_only_fraction, failure_count, seed, is_open
