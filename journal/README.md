@@ -6,6 +6,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Results and checks
 
 - [The speed-up of real meshes](real-speedup.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Task sizes that follow the epoch](task-sizes.md)
 - [A lease for P4, not merged](pace-lease.md)
 - [A benchmark in which an exchange can help](node-speed-benchmark.md)
@@ -24,6 +25,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [An entropy-coded trellis](learner-quantizer.md)
 - [A stateless robust average](learner-robust-averaging.md)
 - [Keeping a group's private state through churn](private-state.md)
+- [What an era's reset costs](era-resets.md)
 - [Starting from a published Llama model](model-import.md)
 - [Training data](training-data.md) †
 - [What the learner takes from earlier compressors](learning-prior-work.md) †
@@ -56,6 +58,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Departures, expiry and steering](long-run-membership.md)
 - [Timer-driven views and block templates](views-and-templates.md)
 - [One long-lived vote tree](vote-tree.md)
+- [The way up: milestones](vote-latency.md)
+- [Views that honest nodes fail](failed-views.md)
 - [A default block bounds failed views](default-block.md)
 - [Evidence for a task's base](base-evidence.md)
 - [A second copy of the vote log](vote-log-durability.md)
@@ -126,6 +130,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Showing whether the model learns](monitoring.md)
 - [The HTTP API and the commands](http-api.md) †
 - [Keeping a node process light and responsive](node-runtime.md) †
+- [The CPU time of a node at a registry of 4,000](node-cpu.md)
+- [The test bed at 4,000 nodes](testbed-at-scale.md)
 - [One scenario format, home routers and a progress verdict](one-scenario-format.md)
 - [The test bed's network and checker](testbed.md) †
 - [A simulator that reaches 10,000 nodes and can fail](simulator-design.md) †

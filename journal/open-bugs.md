@@ -10,31 +10,22 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
-| A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Needs a threshold beacon](merge-audits.md) |
-| A merge audit is dropped with an alarm if all its honest mergers have left | `node/test_merge_audits.py` | Needs a handover of the inputs. An exemption would let a captured group leave unnoticed |
-| A stolen secret decrypts address lookups | `network/test_neighbors.py` | [A handshake nearly doubles their cost](key-exchange.md) |
+| A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Is partial](merge-audits.md): forgers no longer know that leader. The rest needs a threshold beacon |
+| A stolen secret decrypts address lookups | `network/test_neighbors.py` | [Costs up to 2.6 kB per epoch, to hide private addresses](key-exchange.md#lookups-keep-the-static-keys) |
 | Denial of service by members | `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
 | Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
-| A bare quorum of 48 with one public node can stall | `consensus/test_vote_tree_liveness.py` | [Is partial](vote-tree.md#what-failed) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
-| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Was not tried](bugs/slow-node-test.md) |
+| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remain |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
-| The cap in pauses, failed rounds and long tasks | `consensus/test_traffic_cap.py`, `testbed/simulator/test_campaign.py` | [Is open](bugs/cap-campaign.md) |
-| A slice can keep lacking one group | `exchange/test_merging.py` | [Is known, but barely tested](bugs/slice-keeps-lacking-a-group.md) |
-| Tasks of a few seconds stay too small | `testbed/simulator/test_timeline.py` | [Was not tried](bugs/short-tasks-stay-small.md) |
-| A merger that is paused for three epochs exceeds the cap | `exchange/test_overlap.py` | [Was not tried](bugs/paused-node-receives-pushes.md) |
+| The cap in pauses, failed rounds and consecutive default blocks, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](cap-margins.md). Three failed rounds reach 1.5 caps on seeds that the test does not run |
 
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 
-| With the new overlay | Cases |
-|---|---|
-| Passed before, and are now expected failures | `mixed` 8007 (90 kB, not traced); slow nodes on seed 1; a merge that moves between groups; three failed rounds on home links, whose bound rose from 1.3 to 1.55 caps |
-| Lost their mark | Both seeds of `uneven-links-with-joiners.toml`; `outage` 23 with 12 kB; `staggered` 8001; equivocating leaders; the small cap; progress after false replies; slow downlinks |
-
-[Real runs](real-speedup.md#protocol-3) exceed the cap in two further ways that have no test: at a public node that aggregates and serves newcomers, and in healthy epochs of 4,000 nodes.
+[Real runs](real-speedup.md#4000-nodes) exceed the cap in two further ways that no test reproduces, since they need a large mesh: in an epoch of over a minute, and at a merger that
+lags by a window and receives two epochs of pushes.
 
 ## Not measured
 
@@ -44,7 +35,8 @@ Several tests of the cap pass or fail by under 4 kB, so any change of the protoc
   exceeded its script's 300 s.
 - A third new seed of `benchmark-16.toml`, and all 20,000 epochs of [the soak](soak.md). Their runs precede the last fixes.
 - 500 seeds of `ordinary` on the last commit: 513 and 519 passed on two earlier ones.
-- 24 seeds per campaign family, 4,000 simulated nodes, the real scenarios of the cap, and the loss under the same-direction attack.
+- 24 seeds per campaign family, 4,000 simulated nodes with hostile leaders or a mass crash, the real scenarios of the cap, and 1,000 real nodes on one machine.
+- The same-direction attack on real processes. Without a network, 2 captured groups of 15 raise the loss by 0.7%, but 1 of 4 by 7.2%.
 - Anything on a GPU since [its memory was bounded](gpu-memory.md).
 - The cost in loss of [the smaller payload behind NAT](bugs/payload-behind-nat.md) and of [repeated shared batches](bugs/long-mirror-outage.md).
 - A catch-up with the [archived tasks](bugs/archived-credit.md) of a long run.
@@ -55,13 +47,13 @@ Several tests of the cap pass or fail by under 4 kB, so any change of the protoc
 
 - An independent tester made four records of the new overlay, with 11 to 46 keys, NAT and 622 epochs. They show no fork, rollback or lost credit. In the last,
   3 of 1,105 windows exceeded the cap, two of them at a suspended node, and 71 tasks behind NAT waited over five epochs for their credit. They had no attackers.
-- The planner's sums omit the reserve that [every node keeps](revocable-credit.md). With it, 7 kB at 4,000 nodes and 16 kB at eight do not fit, although `loom init` accepts them.
-- A leader can repeat one operation id so that voters encode 0.5 GB (read, not run).
-- A source that sends a large false response at just over 10 kB/s keeps an observer stale for hours.
+- A lock that forms after over a third have voted in the next view [still costs a third view](failed-views.md). A hostile root can cause that.
+- Above about 25 s an epoch, the churn of 4,000 nodes [fills every body](body-size.md). Dead nodes then stay registered for about 20 epochs.
+- `test_old_epochs.py` (three founders) and `test_any_share_of_the_nodes_leaves_at_once` depend on their draws: the latter exceeded the cap on one of six further runs.
 - While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
-- Groups report false lateness when tasks are as short as the network's delay. When 192 nodes declared readiness at once, a view failed.
+- When 192 nodes declared readiness at once, a view failed.
 - Campaign seeds `staggered` 0, `home` 2, `outage` 9100 and `mixed` 103 exceeded the cap, with 83 to 94 kB, on builds before the last. None was traced.
-- `test_download_of_blocks_is_no_stall` failed once, and on none of 19 seeds afterwards.
+- `test_download_of_blocks_is_no_stall` failed once, [probably in a true stall](bugs/misleading-commands.md), and on none of 32 seeds afterwards.
 - Once all founders have left, a newcomer of 4,000 nodes downloads 4.3 MB, and a replaced node costs 250 to 320 bytes of operations. The cap allows 3.4 MB and 240 (calculated).
 - An independent tester made four records of protocol 3, with 7 or 8 real founders: 2,331 epochs, about 63,000 requests and 79 faults. They show no
   lost data, fork or wrong credit, and 17 of 20 checks held. Credit took up to 13 epochs, nine windows in stalls had up to 231% of the cap, and
@@ -80,17 +72,13 @@ Several tests of the cap pass or fail by under 4 kB, so any change of the protoc
 - `test_leases_cover_every_scheduled_part_across_eras[3]` failed under another run id, and a catch-up once stood still for eleven epochs in
   `test_node_without_deltas_for_twelve_epochs...`. Neither was traced.
 - The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.
-- A founder that is behind cannot verify an upgrade's `ID.start`, so a false one makes it give up its vote in the successor (read, not run).
 - A node with an invitation from before a migration cannot tell that from a blocked port. Its status names both causes.
 - Earlier pauses of a run of 0.2.0 count as trained epochs in its successor.
 - A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
-- `loom replay` refuses omitted updates that can earn credit.
 - Expired accounts, archived tasks and relays' reply paths grow with each key.
-- A terminal that was closed one second into a start gave exit status 1, once.
-- A removed key's later offence is not recorded. A node that was stopped before its ban passes `doctor`.
-- A directory that is behind, and records no later epoch, answers as of its last stored one.
-- `keygen --advertise` accepts the broadcast address. `loom node` can repeat a line about missing credit.
+- A directory that is behind answers as of its last stored epoch, which it names. It warns only once its store is unchanged for 30 minutes.
+- `loom node` can repeat a line about missing credit.
 - The HTTP API has no authentication or TLS, as documented.
 
 ## Tests that a second reader found weaker

@@ -83,3 +83,25 @@ true speed, one seed each. A wrapper itemized every window above 79 kB with the 
 - **4,000 processes** started, and finalized eight blocks in view 0 with all 64 groups. Blocks without tasks took 38 s, so consensus alone exceeds the goal of 25 s; one machine
   was 85% busy then. About 100 windows exceeded the cap, up to 112 kB. A node sent 1.6 kB of hole punches per epoch, so paths were still opening. Each needed 145 MB, and growing.
 - **The final checks** of 900 epochs took seven minutes: 1.5 for P1, three for fetching the records over HTTP, and the rest for the replay. The report took 75 s more.
+
+## 4,000 nodes
+
+Only the whole mesh showed each of these collapses, so we alternated short real runs with fixes. The simulator was no substitute: on a loaded machine it needed minutes per epoch, and we stopped it.
+Every run has one seed, and many changes lie between two rows. [Where the time goes](where-the-time-goes.md) has the phases of the first and the fifth.
+
+| Commit | Machines; compression | Blocks | Epochs, s | Overruns | What it showed |
+|---|---|---|---|---|---|
+| `008352e` | 28; 1 | 14 | 32, growing to 51 | 194 in one block | The exchange waited for each window, so it did not overlap the votes. An overrun lifted the next window's limits |
+| `e303eeb` | 56; 4 | 21 | 22 to 40; then 90 and 300 | 9, then 162 in one block | Relays also sent 20 kB of parts, and dropped heartbeats. Hundreds of false misses caused a storm of presences |
+| `1e04f0a` | 36; 2.5 | 20 | 23 to 34 | 9 | Nodes demoted their planned parents after a late body, and then waited for a timer at each hop |
+| `de10def` | 44; 3 | 133 | 21; 35 from block 90 | 8 | Bodies were full from block 50, and the backlog travelled again and again: 10.5 kB per node |
+| `c879d71` | 76; 5 | 324 | 18.5; about 26 from block 90 | 12 of 1.1 million windows | No collapse. One overrun was at a lagging merger, and eleven in one epoch of 83 s, in which voters waited 48 s between the delta and view 1 |
+
+The last was meant to reach the loss 0.97 in 830 epochs. We stopped it, because at 26 s an epoch the machines would not have lasted. With its tasks of 4,000 tokens, the target needs 720 to 800 epochs, so
+**`S` would have been 3.2 to 3.6** (calculated from [runs without a network](time-to-loss.md)). Its registry had shrunk to 3,710, and a new identity needed a median of ten minutes to join. The run ended just after the first snapshot downloads could begin.
+
+**Wrong guesses.** The creep of the fourth run looked like the old ratchet of task sizes, but the tasks only followed it. The slower vote phases under load looked like head-of-line blocking, and were demoted parents.
+A compression of 8 looked affordable once tasks were shared; the nodes' own 0.29 s of CPU allow 5.
+
+**Lagging nodes decide the verdict.** The checker averages a window over several epochs if a node reports that it was catching up, and the mesh was really ahead. Nodes now report that after a
+suspension or a later commit certificate too. A second reader recounted the fourth run: 6 overruns as reported, and 12 if no node that was once live had ever reported it.

@@ -3,6 +3,17 @@
 `benchmarks/time_table.py` makes these tables from the event logs of real processes on `benchmark-4000.toml`. A phase's cell is the median over the epochs.
 Training, sending and the voter's waits run side by side, so the shares do not sum to 100%. "Sending" is the bytes over the node's own uplink rate.
 
+## The limit
+
+All figures are calculated, for 6 kB and the mean uplink of 1,955 bytes a second.
+
+| Bound | Seconds an epoch |
+|---|---|
+| The payload, the planned control bytes and the newcomers' snapshots, over the sum of the uplinks | 6.5 |
+| Two serial vote phases, each [1.05 s up](vote-latency.md) and [2.6 s down](broadcast-trees.md) | 7.3 |
+
+They can overlap, so **the limit is about 7.3 s**. Training has its own: 14,300 tokens/s, if each of 64 groups runs at its threshold-th fastest member.
+
 ## Before the work on 4,000 nodes
 
 Commit `008352e`, the first 14 blocks, at the true speed on 28 machines of 8 cores, which were 42% busy. All blocks were final in view 0.
@@ -51,3 +62,68 @@ Nodes did not yet record their processor and disk time.
 more common after that. The second merge began only once the parent was final, although its inputs had been attested 20 s earlier. So the exchange and consensus ran one after the other.
 
 The windows also grew: their median from 33 to 52 kB, and the overruns from 3 in block 8 to 314 in block 14.
+
+## After it
+
+Commit `c879d71`, every fifth of 324 blocks, at five times the true speed on 76 machines of 8 cores. Nodes waited for a core 4.7% of the time. The compression multiplies
+that wait, and the shares on a core and on disk, by five. The epoch is **3.4 times the limit**, and the groups trained 10,030 tokens/s, 70% of theirs.
+
+64 epochs of 3357 honest nodes, in true seconds: median 24.5, mean 26.2, 99% 58.1. 4 had a failed view. A node sent 22985 bytes an epoch, which takes the mean uplink 11.9 s.
+
+| Phase; seconds after half of the nodes finalized the parent | Half | 90% | Last | Tail |
+|---|---|---|---|---|
+| Task | -45.9 | 52.1 | 505.3 | 453.3 |
+| Attestation of the sketch | -42.5 | -37.8 | 12.4 | 50.2 |
+| First merge | -28.0 | -13.0 | 21.4 | 34.4 |
+| Its attestation | -22.2 | -15.0 | 22.4 | 37.4 |
+| Second merge | -10.0 | -4.4 | 5.3 | 9.7 |
+| Its attestation | -7.3 | -2.3 | 15.8 | 18.0 |
+| Delta | 9.9 | 14.3 | 30.6 | 16.3 |
+| Delta applied | 9.8 | 13.9 | 19.8 | 5.9 |
+| Prepare vote | 10.2 | 14.5 | 21.6 | 7.1 |
+| Prepare certificate | 18.3 | 19.7 | 24.5 | 4.8 |
+| Commit vote | 18.4 | 19.8 | 25.5 | 5.7 |
+| Commit certificate | 24.5 | 26.6 | 45.8 | 19.2 |
+
+| The first 90% of the nodes | Share of their time |
+|---|---|
+| Training | 58% |
+| Sending | 52% |
+| On a core | 5.9% |
+| Writing to disk | 0.2% |
+| Meanwhile, the voter waits for the delta | 39% |
+| Meanwhile, the voter waits for applying it | 0% |
+| Meanwhile, the voter waits for the block | 6% |
+| Meanwhile, the voter waits for the prepare certificate | 32% |
+| Meanwhile, the voter waits for the pace | 0% |
+| Meanwhile, the voter waits for the commit certificate | 23% |
+
+| Share of the nodes that finalized | In the first 90% | Later |
+|---|---|---|
+| Slowest tenth of the uplinks | 9% | 15% |
+| Slowest tenth of the processors | 10% | 10% |
+| Behind a symmetric NAT | 13% | 37% |
+| Tenth that sent most | 11% | 5% |
+| Within five epochs of a start | 1% | 1% |
+| Missed the prepare certificate | 0% | 1% |
+| Delta came after that certificate, or not live | 2% | 3% |
+
+**Nodes still mostly wait, but the uplinks are now half full.** The last tenth finalize 2 to 21 s after the median, which delays no quorum. They are nearly three times as often behind a
+symmetric NAT, whose sources are public and so up to half hostile. The late tasks are those of the slowest quarter of the processors. Their groups do not wait for them.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| Bytes | A node sends 23 kB, which alone takes 11.9 s. Parts are 7 to 10 kB, and operations 4.4 to 8.4 kB for a body of 3 to 3.7 kB. Receipts for slow members' late tasks are 40% of a body |
+| The exchange's latency | 52 s pass from the median sketch's attestation to the delta, while the pipeline has room for 42. So voters wait 10 s for it. The delta's last step alone takes 17 s from the median slice's attestation |
+| A loop through churn | The first 50 blocks took 18.5 s. Longer epochs carry more joins and downloads each, which lengthen them further, up to 25 to 28 s |
+| Vote phases | 8.1 and 6.1 s, where blocks without tasks need 4.5 each |
+| Idle trainers | Tasks are limited to 19 s or 0.8 epochs, because longer ones [lengthen the exchange](exchange-at-scale.md) |
+| Eras | The first four epochs of one took 44 s each |
+
+## What limits 10,000 nodes
+
+Calculated from the same run. Churn grows with the registry, and every node receives every operation. Joins, departures and presences took 1.5 kB of a body, and receipts and proofs 1.8 kB.
+With 2.5 times as many nodes, a node would send 11 to 20 kB of operations an epoch, and receive as much. A certificate would grow from 0.6 to 1.35 kB, which adds 2.5 s to each broadcast. The stand-in's cap
+cannot carry that. The cap of the 1.3B model is 1,300 times larger, and there the node's CPU time comes first: about 40% of it [grows with the registry](node-cpu.md).
