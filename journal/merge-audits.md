@@ -88,6 +88,12 @@ of 42 s, it is 5% of the sampled merges, and was 3% before the delay above (calc
 | A leaver hands its inputs over, or waits for the case | Does nothing for a crash. It would send the inputs of seven merges, of which 0.5% get sampled |
 | Fetch the inputs from the groups that produced them | Needs all of those groups, and as much storage again |
 | No alarm if `threshold` members have left | A captured group's signers could leave, and end its alarm |
-| **No alarm if at most a third of the group remains; the state lists the epoch** | The rest could all be hostile, or have missed the merge. Captors of a large group cannot make its honest members leave |
+| No alarm if at most a third of the group remains when the case ends, 135 epochs after the merge | My first rule. In epochs of over 98 s, churn alone usually ended the alarm for withheld inputs |
+| The same when the first jury's deadline expires, after 71 epochs | No false alarm from an undetected crash, but churn ends the alarm above 186 s |
+| **The same when the first jury is drawn, after 39 epochs; the state lists the epoch** | The rest could all be hostile, or have missed the merge. Captors of a large group cannot make its honest members leave. The juries still try, and later departures are ignored |
 
 Captors who are two thirds of their group can still leave. The status then names the epoch as unaudited, and they have lost their roles. Neither outcome bans anybody.
+
+What remains (calculated, with 30% churn an hour): a third of a group is left after 3.7 hours, so churn usually ends the alarm in epochs of over 340 s, or of
+over 160 s if 44% of the group are captors who leave. Small groups vary widely around these figures. A crashed node counts as running for 12 epochs, so a group
+of one node gives a false alarm if it crashes in that time before the jury, and one of the first auditors was silent: 0.8% of its sampled merges in epochs of 42 s.

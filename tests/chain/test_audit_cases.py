@@ -83,11 +83,12 @@ def run_with_churn(chain, epoch_seconds, epoch_count):
     """Replace 30% of the nodes per hour. A tenth of them is silent. Only a merger can supply the inputs."""
     generator, node_count = random.Random(0), len(chain.keys)
     keys = {key.public_key: key for key in chain.keys}
-    silent_keys = set(list(keys)[::10])
+    silent_keys, mergers_by_case = set(list(keys)[::10]), {}
     for _ in range(epoch_count):
         state, operations = chain.state, []
         for case in state.audits.pending:
-            has_inputs = not (case.merge_role and set(case.members[: case.merger_count]).isdisjoint(state.registry))
+            mergers = mergers_by_case.setdefault((case.epoch, case.role), set(case.members[: case.merger_count]))
+            has_inputs = not (case.merge_role and mergers.isdisjoint(state.registry))
             for node_id in case.auditors * has_inputs:
                 if chain.keys[node_id].public_key not in silent_keys:
                     operations.append(create_approval(chain, case, node_id))
@@ -187,3 +188,20 @@ def test_merge_without_a_verdict_raises_an_alarm_unless_two_thirds_of_its_group_
     assert (case.epoch in audits.abandoned_epochs) == is_abandoned
     assert len(audits.abandoned_epochs) + audits.dropped_count == case.epoch
     assert bool(audits.abandoned_epochs) == is_abandoned
+
+
+@pytest.mark.parametrize(("jury_count", "is_abandoned"), [(0, True), (1, False), (MAX_DRAW_COUNT, False)])
+def test_merge_without_a_verdict_raises_an_alarm_if_its_group_leaves_after_the_first_jury_is_drawn(
+    create_chain, jury_count, is_abandoned
+):
+    chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
+    append_unsampled_blocks(chain)
+    (case,) = list_merge_cases(chain.append_block())
+    while (current := find_case(chain.state, case)).is_jury * current.draw_count < jury_count:
+        chain.append_block()
+    while leavers := set(case.members) & set(chain.state.registry):
+        chain.append_block(chain.create_departure(*leavers))
+    while find_case(chain.state, case):
+        chain.append_block()
+    audits = chain.state.audits
+    assert (audits.dropped_count, audits.abandoned_epochs) == ((0, (case.epoch,)) if is_abandoned else (1, ()))

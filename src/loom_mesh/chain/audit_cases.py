@@ -93,6 +93,12 @@ def _list_unexpired_accusers(case: AuditCase, state: ChainState) -> tuple[int, .
     return tuple(node for node in case.accusers if state.removal_epochs.get(node, state.epoch) > expiry_epoch)
 
 
+def _is_abandoned(case: AuditCase, state: ChainState) -> bool:
+    """Return whether so few mergers remain that none need be honest. In long epochs, churn alone causes that."""
+    remaining = _select_running_nodes(state).intersection(case.members[: case.merger_count])
+    return 3 * len(remaining) <= case.merger_count
+
+
 def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_jury: bool) -> AuditCase:
     candidates, registry = select_candidates(state).nodes, set(state.registry)
     order = _order_auditors(case, state, is_jury)
@@ -101,6 +107,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
     threshold = compute_frozen_threshold(candidates, registry, count, config, limit) if is_jury else count
     replay_epochs = 2 * min(config.era_epochs, config.audit_run_epochs + MAX_WARMUP_EPOCHS)
     replay_epochs = max(replay_epochs, MIN_DEADLINE_EPOCHS * (not is_jury))
+    is_first_jury = is_jury and not case.is_jury  # It can ask the mergers that remain, so later departures are ignored.
     return replace(
         case,
         drawn_nodes=auditors,
@@ -112,6 +119,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         deadline_epoch=state.epoch + (MIN_DEADLINE_EPOCHS if case.merge_role else replay_epochs),
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
         first_draw_epoch=case.first_draw_epoch or state.epoch,
+        merger_count=0 if is_first_jury and _is_abandoned(case, state) else case.merger_count,
     )
 
 
@@ -195,12 +203,6 @@ def _sample_cases(state: ChainState, config: MeshConfig, last_epoch: int) -> lis
     return cases
 
 
-def _is_abandoned(case: AuditCase, state: ChainState) -> bool:
-    """Return whether so few mergers remain that none need be honest. In long epochs, churn alone causes that."""
-    remaining = _select_running_nodes(state).intersection(case.members[: case.merger_count])
-    return bool(case.merge_role) and 3 * len(remaining) <= case.merger_count
-
-
 def _awaits_merge_verdicts(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
     """All auditors of a run must compare its sketches with the same openings."""
     return not case.merge_role and any(other.merge_role and other.epoch in case.epochs for other in cases)
@@ -225,7 +227,7 @@ def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:
             pending.append(_continue_case(case, state, config))
-        elif case.draw_count >= MAX_DRAW_COUNT and _is_abandoned(case, state):
+        elif case.draw_count >= MAX_DRAW_COUNT and case.merge_role and not case.merger_count:
             abandoned_epochs = (*abandoned_epochs, case.epoch)[-MAX_PENDING_CASES:]
         elif case.draw_count >= MAX_DRAW_COUNT or _exceeds_run_limit(case, pending):
             dropped_count += 1

@@ -284,7 +284,8 @@ class AuditCase(Record, frozen=True):
     draw_count: int = 0
     first_draw_epoch: int = 0  # The blocks up to it hold the verdicts on all sampled merges of `epochs`.
     merge_role: int = 0  # In the era's topology; 0 in a case of updates.
-    merger_count: int = 0  # The first so many `members` can hold the inputs of the merge. The others are newcomers.
+    # The first so many `members` can hold the inputs of the merge. The others are newcomers.
+    merger_count: int = 0  # Reset to 0 if at most a third of them remain when the first jury is drawn.
 
     @property
     def verdict_authors(self) -> tuple[int, ...]:
@@ -309,7 +310,7 @@ class AuditState(Record, frozen=True):
     alarms: tuple[AuditCase, ...] = ()  # Merged updates that a jury found invalid.
     passed_count: int = 0
     dropped_count: int = 0
-    abandoned_epochs: tuple[int, ...] = ()  # Of the latest merges without a verdict whose mergers have left.
+    abandoned_epochs: tuple[int, ...] = ()  # Of the latest merges without a verdict whose mergers left before a jury.
     sampled_epoch: int = 0  # The latest one from which cases have been drawn.
 
 
