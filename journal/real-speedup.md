@@ -98,7 +98,7 @@ Every run has one seed, and many changes lie between two rows. [Where the time g
 | `c879d71` | 76; 5 | 324 | 18.5; about 26 from block 90 | 12 of 1.1 million windows | No collapse. One overrun was at a lagging merger, and eleven in one epoch of 83 s, in which voters waited 48 s between the delta and view 1 |
 
 The last was meant to reach the loss 0.97 in 830 epochs. We stopped it, because at 26 s an epoch the machines would not have lasted. With its tasks of 4,000 tokens, the target needs 720 to 800 epochs, so
-**`S` would have been 3.2 to 3.6** (calculated from [runs without a network](time-to-loss.md)). Its registry had shrunk to 3,710, and a new identity needed a median of ten minutes to join. The run ended just after the first snapshot downloads could begin.
+**`S` would have been 3.2 to 3.6** (calculated from [runs without a network](learner-tuning.md)). Its registry had shrunk to 3,710, and a new identity needed a median of ten minutes to join. The run ended just after the first snapshot downloads could begin.
 
 **Wrong guesses.** The creep of the fourth run looked like the old ratchet of task sizes, but the tasks only followed it. The slower vote phases under load looked like head-of-line blocking, and were demoted parents.
 A compression of 8 looked affordable once tasks were shared; the nodes' own 0.29 s of CPU allow 5.

@@ -14,6 +14,7 @@ from loom_mesh.api.history import RetiredRunView
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.admission import create_ticket
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, Steering, list_part_digests
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
@@ -275,7 +276,7 @@ def test_steer_show_checks_the_trusted_checkpoint(stored_chain, run_loom):
 
 @pytest.mark.parametrize("audit_fraction", [0.0, 1.0])
 def test_migration_raises_an_alarm_for_pending_audits(create_stored_chain, run_loom, audit_fraction):
-    chain = create_stored_chain(audit_fraction=audit_fraction).append_epochs(6)
+    chain = create_stored_chain(audit_fraction=audit_fraction).append_epochs(5 + SAMPLING_DELAY_EPOCHS)
     pending_count = len(chain.tip.state.audits.pending)
     result = migrate_chain(run_loom, chain)
     assert result.exit_status == 0, result.stderr
