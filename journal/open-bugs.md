@@ -51,6 +51,7 @@ lags by a window and receives two epochs of pushes.
 - Above about 25 s an epoch, the churn of 4,000 nodes [fills every body](body-size.md). Dead nodes then stay registered for about 20 epochs.
 - `test_old_epochs.py` (three founders) and `test_any_share_of_the_nodes_leaves_at_once` depend on their draws: the latter exceeded the cap on one of six further runs.
 - While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
+- With groups of one node and 30% churn an hour, 0.8% of the sampled merges raise a false alarm ([calculated](merge-audits.md)).
 - When 192 nodes declared readiness at once, a view failed.
 - Campaign seeds `staggered` 0, `home` 2, `outage` 9100 and `mixed` 103 exceeded the cap, with 83 to 94 kB, on builds before the last. None was traced.
 - `test_download_of_blocks_is_no_stall` failed once, [probably in a true stall](bugs/misleading-commands.md), and on none of 32 seeds afterwards.
