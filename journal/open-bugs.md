@@ -18,6 +18,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
 | Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remain |
+| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md) |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | The cap in pauses, failed rounds and consecutive default blocks, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](cap-margins.md). Three failed rounds reach 1.5 caps on seeds that the test does not run |
@@ -45,6 +46,12 @@ lags by a window and receives two epochs of pushes.
 
 ## Leads
 
+- An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
+  had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
+- In 130 simulated nodes with a crash in every epoch, three running nodes lacked the credit for 27 of 4,014 merged tasks after 32 epochs. Whether that credit expires is not known.
+  One mesh of 32 with such churn halted without a known cause.
+- The control of `test_leaders_steer_only_a_draw_that_depends_on_heartbeats`, which removes the rule, fails on seed 0: its attackers stop leading. Seeds 1 to 3 pass.
+- A run of 4,000 nodes had not ended 70 blocks after its last task. It was settling credit or audits; this was not traced.
 - An independent tester made four records of the new overlay, with 11 to 46 keys, NAT and 622 epochs. They show no fork, rollback or lost credit. In the last,
   3 of 1,105 windows exceeded the cap, two of them at a suspended node, and 71 tasks behind NAT waited over five epochs for their credit. They had no attackers.
 - A lock that forms after over a third have voted in the next view [still costs a third view](failed-views.md). A hostile root can cause that.

@@ -96,8 +96,12 @@ Every run has one seed, and many changes lie between two rows. [Where the time g
 | `1e04f0a` | 36; 2.5 | 20 | 23 to 34 | 9 | Nodes demoted their planned parents after a late body, and then waited for a timer at each hop |
 | `de10def` | 44; 3 | 133 | 21; 35 from block 90 | 8 | Bodies were full from block 50, and the backlog travelled again and again: 10.5 kB per node |
 | `c879d71` | 76; 5 | 324 | 18.5; about 26 from block 90 | 12 of 1.1 million windows | No collapse. One overrun was at a lagging merger, and eleven in one epoch of 83 s, in which voters waited 48 s between the delta and view 1 |
+| `bb6be74` | 76; 5 | 238 | 18; about 24 from block 90 | 10 | The era change no longer slowed the epochs. All overruns were in one epoch of 77 s with a single failed view. We killed the run while it settled credit, so the checker did not run |
 
-The last was meant to reach the loss 0.97 in 830 epochs. We stopped it, because at 26 s an epoch the machines would not have lasted. With its tasks of 4,000 tokens, the target needs 720 to 800 epochs, so
+**One failed view that takes about 80 s made both long runs invalid.** About 25 other failed views took 24 to 38 s and kept the cap, and so did two epochs with two. Most of the 21 nodes were public and also merged.
+The cause of the long wait was not traced; it is the first thing to fix.
+
+The fifth was meant to reach the loss 0.97 in 830 epochs. We stopped it, because at 26 s an epoch the machines would not have lasted. With its tasks of 4,000 tokens, the target needs 720 to 800 epochs, so
 **`S` would have been 3.2 to 3.6** (calculated from [runs without a network](learner-tuning.md)). Its registry had shrunk to 3,710, and a new identity needed a median of ten minutes to join. The run ended just after the first snapshot downloads could begin.
 
 **Wrong guesses.** The creep of the fourth run looked like the old ratchet of task sizes, but the tasks only followed it. The slower vote phases under load looked like head-of-line blocking, and were demoted parents.

@@ -5,8 +5,10 @@ test expects 850. Without the bound on declarations in [exchange-overlap.md](../
 
 **Cause.** The delay of the attestation alone counted as lateness. Each report shrinks the task by 8%, which takes 40 epochs to undo.
 
-**Fix.** The measurement leaves out four hops for the attestation. The same run then has no lateness. It passes narrowly, because the duration
+**Fix.** The measurement leaves out four hops for the attestation. The same run then has no lateness. The duration
 needs 35 of its 55 blocks to grow from the first guess.
+
+**Open.** After later changes to catch-up and receipts, the same test's epochs last 1.28 times those without tasks, where it allows 1.25. It is an expected failure again.
 
 **Tests.** `test_tasks_fill_the_epochs_without_lengthening_them[0.7]` in `tests/testbed/simulator/test_timeline.py`, and
 `test_delay_of_the_attestation_is_no_lateness_of_a_short_task` in `tests/membership/test_task_meter.py`.

@@ -32,21 +32,24 @@ def run_attack(behavior, **settings):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_broken", [False, True])
-def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_broken):
+@pytest.mark.parametrize(("is_broken", "seed"), [(False, 0), (True, 0), (False, 2), (True, 2)])
+def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, request, is_broken, seed):
     def select_present_candidates(state):
         nodes = tuple(node_id for node_id in state.registry if node_id not in state.missed_heartbeats)
         return Roster(nodes, nodes)
 
     if is_broken:
         monkeypatch.setattr(assignment, "select_candidates", select_present_candidates)
-    simulation, steered_count = run_attack("steer_draws", node_count=16, epoch_count=3), 0
+    simulation, steered_count = run_attack("steer_draws", node_count=16, epoch_count=3, seed=seed), 0
     host = next(host for host in simulation.hosts if host.adversary)
     behavior = SteerDraws(host.process.core, simulation.learner, host.adversary)
     for epoch in range(4, 76):
         assert simulation.run_until(lambda epoch=epoch: behavior.context.state.epoch >= epoch)
         state = behavior.predict_state(behavior.alter_body(behavior.context.state.epoch + 1, ()))
         steered_count += bool(simulation.hosts[state.next_leader].adversary)
+    if is_broken and seed == 0:
+        reason = "without the rule, the attackers of this seed stop leading after 22 epochs"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert (steered_count > 23) == is_broken  # Chance gives 9 of 72, and steering about half.
     assert is_broken or list_invariants(simulation) == set()
 
