@@ -51,7 +51,8 @@ lags by a window and receives two epochs of pushes.
 - In 130 simulated nodes with a crash in every epoch, three running nodes lacked the credit for 27 of 4,014 merged tasks after 32 epochs. Whether that credit expires is not known.
   One mesh of 32 with such churn halted without a known cause.
 - The control of `test_leaders_steer_only_a_draw_that_depends_on_heartbeats`, which removes the rule, fails on seed 0: its attackers stop leading. Seeds 1 to 3 pass.
-- A run of 4,000 nodes had not ended 70 blocks after its last task. It was settling credit or audits; this was not traced.
+- After their last task, runs of 4,000 nodes settled credit or audits for 71 blocks or more, and one of 512 for 126. This was not traced.
+- A dead node among 4,000 stayed registered for over 24 blocks, which fails the check of progress. Only [60% of the blocks count misses](body-size.md). No test is that large.
 - An independent tester made four records of the new overlay, with 11 to 46 keys, NAT and 622 epochs. They show no fork, rollback or lost credit. In the last,
   3 of 1,105 windows exceeded the cap, two of them at a suspended node, and 71 tasks behind NAT waited over five epochs for their credit. They had no attackers.
 - A lock that forms after over a third have voted in the next view [still costs a third view](failed-views.md). A hostile root can cause that.

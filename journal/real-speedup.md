@@ -58,7 +58,23 @@ Then: [where does an epoch's time go](where-the-time-goes.md) before and after t
 
 ### Runs of 512 processes
 
-[The results page](../docs/performance.md) has the finished benchmarks. These runs came before them, on 18 to 28 machines of 8 cores at eight times the
+These benchmarks preceded [the work on 4,000 nodes](#4000-nodes). [The results page](../docs/performance.md) has later ones.
+
+| Nodes | Commit | Epochs | Epoch, s: median; 99% | Tokens/s; roofline | Hours | Loss | `S` | Worst window, of the cap | Broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 64 | `c14b7c4` | 1,150 | 12.6; 27.7 | 492; 648 | 4.4 | 1.097 | 0.81 | 114% | P5 12 times, in one epoch |
+| 512 | `56299ea` | 900 | 17.4; 30.2 | 2,589; 3,253 | 4.5 | 1.010 | 2.16 | 120% | P5 31 times |
+| 512 | `56299ea` | 40 | 16.7; 60.4 | 2,062; 3,426 | 0.2 | 1.88 | | 131% | P5 56 times |
+| 512 | `c14b7c4` | 40 | 16.1; 48.1 | 2,201; 3,427 | 0.2 | 1.88 | | 99% | **Nothing** |
+| 512 | `43e7797` | 40 | 13.6; 42.4 | 2,439; 3,376 | 0.2 | 1.89 | | 93% | **Nothing** |
+| 512 | `43e7797` | 40 | 14.8; 43.5 | 2,651; 3,594 | 0.2 | 1.87 | | 93% | **Nothing** |
+| 512 | `43e7797` | 40 | 14.6; 52.2 | 2,343; 3,487 | 0.2 | 1.88 | | 110% | P5 4 times |
+| 4,000 | `960d608` | 5, then stopped | 46 to 55 | | 0.1 | | | 137% | P5 about 100 times, by link counters; the checker did not run |
+
+Three alternating runs of 60 epochs on 64 nodes, with synthetic data, merged 603, 539 and 491 tokens/s at `960d608`, against 402, 450 and 433 with release 0.3.0.
+One of the latter broke P5. The new tasks are smaller, so after equally many epochs the loss was higher: 1.22 to 1.28, against 1.14.
+
+The following runs came before them, on 18 to 28 machines of 8 cores at eight times the
 true speed, one seed each. A wrapper itemized every window above 79 kB with the simulator's `ObservedEndpoint`.
 
 | Commit | Epochs | Result | Cause |
@@ -97,6 +113,7 @@ Every run has one seed, and many changes lie between two rows. [Where the time g
 | `de10def` | 44; 3 | 133 | 21; 35 from block 90 | 8 | Bodies were full from block 50, and the backlog travelled again and again: 10.5 kB per node |
 | `c879d71` | 76; 5 | 324 | 18.5; about 26 from block 90 | 12 of 1.1 million windows | No collapse. One overrun was at a lagging merger, and eleven in one epoch of 83 s, in which voters waited 48 s between the delta and view 1 |
 | `bb6be74` | 76; 5 | 238 | 18; about 24 from block 90 | 10 | The era change no longer slowed the epochs. All overruns were in one epoch of 77 s with a single failed view. We killed the run while it settled credit, so the checker did not run |
+| `80b61b0` | 76; 5 | 119 | 18 | 0 | P1 to P6 held, but the check of progress failed: a node that stopped in block 2 was still registered in block 26. Settling credit took 71 blocks after 40 epochs |
 
 **One failed view that takes about 80 s made both long runs invalid.** About 25 other failed views took 24 to 38 s and kept the cap, and so did two epochs with two. Most of the 21 nodes were public and also merged.
 The cause of the long wait was not traced; it is the first thing to fix.
@@ -109,3 +126,4 @@ A compression of 8 looked affordable once tasks were shared; the nodes' own 0.29
 
 **Lagging nodes decide the verdict.** The checker averages a window over several epochs if a node reports that it was catching up, and the mesh was really ahead. Nodes now report that after a
 suspension or a later commit certificate too. A second reader recounted the fourth run: 6 overruns as reported, and 12 if no node that was once live had ever reported it.
+The last run has 0 and 3.
