@@ -127,3 +127,8 @@ A compression of 8 looked affordable once tasks were shared; the nodes' own 0.29
 **Lagging nodes decide the verdict.** The checker averages a window over several epochs if a node reports that it was catching up, and the mesh was really ahead. Nodes now report that after a
 suspension or a later commit certificate too. A second reader recounted the fourth run: 6 overruns as reported, and 12 if no node that was once live had ever reported it.
 The last run has 0 and 3.
+
+### The release's runs
+
+The questions for many machines: do the faults of `faults-4000.toml` break a promise, and how long does each recovery take? Do the blocks after the 324th hold a further collapse,
+and is the whole job valid? For one machine: does the documented command for 1,000 nodes keep every promise?
