@@ -22,7 +22,7 @@ I expected a few nodes with heavy roles. But in that epoch the **mean** node had
 
 ## The invariant, and what escaped it
 
-An account spends only while `counter + exposure + reserve <= 95% of the cap`. [protocol.md](../docs/protocol.md#traffic) has the rules.
+An account spends only while `counter + exposure + reserve <= 95% of the cap`. `network/budget.py` has the rules.
 
 | Escape | Evidence | Change |
 |---|---|---|

@@ -8,7 +8,7 @@ tree, the broadcast and credit have since replaced all that it estimated.
 
 ## Decision
 
-The planner sums `chain/byte_table.py`, from which nodes also take their reserve, for [four heavy roles and the mean node](../docs/exchange.md#the-plan-of-an-era).
+The planner sums `chain/byte_table.py`, from which nodes also take their reserve, for the heavy roles and the mean node (`chain/role_windows.py`).
 The levels are those of `network/budget.py`. A heavy role must be able to download with its reserve free. Others upload in its place,
 so the mean node must fit its uploads below the whole reserve. The genesis no longer stores the sums.
 
@@ -78,3 +78,14 @@ Simulated with tasks of 6 to 10 s. Rows up to 128 nodes have three seeds of 65 t
 One run of `uneven-128.toml` on real processes kept P1 to P6, with epochs of 1.9 rooflines. The forecast's factors come from these runs:
 uplinks are half used, and an epoch's transfers take three rooflines. Leaving 220 bytes for each parent and child of a merger lowered the
 default payload from 8.7 to 6.3 kB at 512 nodes.
+
+## The default plans
+
+Calculated, without a `mesh.final_epoch`. At 4,000 nodes the 1M model can have up to 7.7 kB, but a payload above 6 kB leaves little room for failed views.
+
+| Nodes | Groups | Rounds | Default payload of the 1M model |
+|---|---|---|---|
+| 64 | 3 | None: every node receives all sketches | 7.9 kB |
+| 256 | 9 | One: each slice has one merging group, whose result is a part of the delta | 7.4 kB |
+| 512 | 13 | One | 5.1 kB |
+| 4,000 | 64 | Two: rows of groups are merged first, then their results | 3.0 kB |

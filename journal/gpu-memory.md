@@ -38,6 +38,9 @@ Only the 16-bit sums and the bound on the shared batch change bits, and only abo
 The 1M model reaches the same checkpoint. Its task and step take 122 to 131 ms, against 127 to 135 ms before (four alternating
 runs on a loaded machine).
 
+Calculated for 5,000 tokens/s, 10 GB/s and 6 cores, a node at 20 MB does not train for 2.3 s of an epoch if copies and host work overlap as designed, and for 4.0 s if not.
+That is 13 to 21% with tasks of 15 s, and 7 to 12% with tasks of 30 s.
+
 ## The loss with 16-bit sums
 
 The 1M model with the formats of large models, 6 groups, 150 epochs, and 18 to 20 micro-batches per task:

@@ -207,3 +207,22 @@ core-seconds, so half of the time is still idle, probably in part because each v
 For the 1M model, a node's epoch takes about 0.1 s of one idle core: 46 ms of gradients, 36 ms for the rest of the task (mostly
 Python dispatch), 11 ms to apply, 4 ms of factors and 2.5 ms to hash.
 On a full machine, a task of 3,328 tokens takes 137 ms, a delta 18 ms and the factors 8 ms. The training kernels are about 55% of the task, and no other function has over 7%.
+
+## The defaults of protocol 3
+
+`python -m benchmarks.learner_speedup` trains the 1M model on code with the defaults, without a network. `S` is the
+tokens that [one tuned node](../docs/performance.md) needs for the same loss, over the tokens of one group's tasks. It is the
+speed-up only if tasks fill their epochs. Rows with eras of 128, the default, have one seed and the tuning corpus. The others have one to three seeds.
+
+| Node speed | Groups | Task tokens | Payload | Era | Epochs | Loss | `S` |
+|---|---|---|---|---|---|---|---|
+| 32 tokens/s | 64 | 512 | 8 kB | 256 | 1,600 | 0.995 | 14.0 |
+| 256 | 4 | 2,048 | 8 kB | 128 | 640 | 1.138 | 1.65 |
+| 256 | 12 | 2,560 | 8 kB | 256 | 1,000 | 1.006 | 3.9 |
+| 256 | 20 | 3,328 | 6 kB | 128 | 384 | 1.086 | 2.8 |
+| 256 | 64 | 3,328 | 6 kB | 128 | 840 | 0.968 | 6.1 |
+| 256 | 64 | 3,200 | 8 kB | 256 | 620 | 0.977 | 7.6 |
+| 5,000 | 16 | 80,640 | 16 kB | 256 | 290 | 0.915 | 2.25 |
+
+On a GPU node, the host needs about 90 ns per coefficient of a sketch within a task, and as much for a delta (`benchmarks.epoch_work`). A checkpoint has
+3.4 bytes a parameter, and about 1.9 compressed.

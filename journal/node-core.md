@@ -7,7 +7,7 @@ have touched all of them.
 
 ## Layout
 
-[architecture.md](../docs/architecture.md#inside-the-core) lists the files. The core has about 120 lines, and no file that came from it
+The docstring of each file in `node/` says what it decides. The core has about 120 lines, and no file that came from it
 has over 200. Together they have about 1,400, so the split costs 570 lines of imports, constructors and signatures.
 
 | Choice | Alternative | Why |

@@ -65,6 +65,8 @@ became ready in one epoch (S, seed 2, one run each):
 
 A body holds about 15 declarations. The first senders are three bodies' worth, so all variants fill the first six bodies.
 
+With the stand-in, a change of profile on all of 512 nodes takes about 100 epochs, and 85% of them declare their readiness in about 40 (calculated).
+
 ## Not built
 
 - **Delta parts on this tree.** Only a fifth of the nodes relay in it, to four to six children. A delta of 6 kB would cost each 24 to 36 kB and 12 to 18 s of the planned uplink (C).

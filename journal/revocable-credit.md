@@ -15,7 +15,7 @@ expected nodes that lag, as in earlier real runs. The causes were the same for b
 
 ## Decision
 
-[protocol.md](../docs/protocol.md#traffic) has the rules. Credit is a set of accounts that stands until the receiver revokes it, and the
+`network/budget.py` and `network/flow_control.py` have the rules. Credit is a set of accounts that stands until the receiver revokes it, and the
 counter keeps one vote and one notice per active peer. **That bounds honest traffic only up to first contacts and one round trip of
 messages**, for which the last 5% of the cap are left. It is no proof.
 

@@ -43,9 +43,25 @@ no effective rate limit, and an advanced clock for the erasure. The server got S
 24 ms at the median and 252 ms at the 99th percentile. There were 4,002 requests: two were stored just before a kill and sent again. Such a duplicate stays
 pending, and nobody has its token.
 
-[The guide](../docs/recruiting.md#times-at-4000-members) has the commands' times. They first measured about 5 s each, of which 3 s were
-Python compiling modules without a bytecode cache. The timed chain had three epochs and no invited account. A chain of 10,000 epochs was not timed;
+The commands first measured about 5 s each, of which 3 s were Python compiling modules without a bytecode cache. That chain had three epochs and no invited account.
 `loom invitations` verifies one state with the light client, as `loom credits` does.
+
+## Times at 4,000 members
+
+`python -m benchmarks.collective_tools DIR` stores 10,000 synthetic epochs of the 1M model. Each replaces one member, and none merges an update.
+These are the slowest of three real runs, in seconds, with the command and the node's API on one AMD EPYC core:
+
+| Command | With a `--trusted-checkpoint` 100 epochs old | From the genesis |
+|---|---|---|
+| `loom invite --labels`, 4,000 rows, with `--genesis-url` | 11 | 25 |
+| `loom invitations`, 10,000 invitations | 9 | 21 |
+| `loom credits --labels` | 8 | 21 |
+| `loom eval`, 59 kB of text | 9 | 23 |
+| `loom node --observe`, until it has caught up | 13 | 27 |
+| `MeshClient`: status, credits and weights | 7 | 24 |
+
+They log their progress to standard error. `loom signup` reads no chain: `add` takes 5.7 s for 40 lines that each hold the genesis (1 MB),
+and `list --all` or `export` 0.8 s for 4,000 requests.
 
 ## Not solved
 

@@ -8,7 +8,7 @@ allows about 212. The default task lasted one link roofline: 2 s at 1.3B, beside
 
 ## Decision
 
-A size is a duration times a speed times a correction; [chain.md](../docs/chain.md#task-sizes) has the rules.
+A size is a duration times a speed times a correction; `chain/task_sizes.py` and `membership/task_meter.py` have the rules.
 
 - **Duration.** A leader declares the time from its own group's attestation to the block, per epoch. That excludes its
   group's training, so the loop has no gain while all groups are alike. The chain moves 5% towards each declaration, which

@@ -91,3 +91,15 @@ for the 1.3B run leaves at least 5 sequences, even if the fixed work is twice th
   the plans of small meshes with long tasks. Not built.
 - **Constant elasticities.** The payload's (0.2 to 0.33) exceeds the epoch's (0.14), so the best epoch would be as long as the cap allows at any group count.
   The batch term gives 64 groups an elasticity of 0.55, and three groups the measured one.
+
+## The forecast of protocol 3
+
+Calculated by `loom plan`. A node needs 118 GB of disk for 100B tokens among 4,000 nodes, and 288 GB among 300.
+
+| 1.3B, 5,000 tokens/s, `uplink_bits_per_second = 20_000_000` | Groups | Payload | Epoch | Tokens a day | With uneven speeds | Days to the target | GB a day: typical, busiest |
+|---|---|---|---|---|---|---|---|
+| 300 nodes | 10 | 21 MB | 59 s | 4.0B | 2.8B | 67 | 57, 128 |
+| 4,000 nodes | 94 | 19 MB | 27 s | 35B | 25B | 20 | 125, 278 |
+| The same, with `node_tokens_per_second` | 94 | 16 MB | 19 s | 33B | 25B | 19 | 149, 374 |
+| With a `daily_traffic_bytes` of 100 GB | 94 | 10 MB | 57 s | 38B | 27B | 33 | 33, 98 |
+| With one of 30 GB | 94 | 5 MB | 94 s | 39B | 28B | 63 | 10, 30 |

@@ -11,7 +11,7 @@ epoch, and [one failed view gave 236 overruns](lean-overlay.md), mostly of votes
 ## Decision
 
 `chain/vote_tree.py` cuts the node ids into aligned blocks. Each block's own members aggregate it, one role each, by keys that change once in 256
-epochs. [protocol.md](../docs/protocol.md#aggregation-and-broadcast) has the rules. With 256 nodes (S):
+epochs. `chain/vote_tree.py` and `overlay/contribution_sender.py` have the rules. With 256 nodes (S):
 
 | | Busiest node's votes, kB: before, after | From the quorum's last vote to the certificate, prepare + commit, s |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""The elementwise formulas of the arithmetic specification (docs/exact-arithmetic.md).
+"""The elementwise formulas of the arithmetic specification in `exact.interface`.
 
 They use only correctly rounded float32 operations, in a fixed order. The NumPy backend calls them on arrays, and the
 CPU backend compiles the same source for SIMD vectors. In both, a Python float is rounded to float32 before use.

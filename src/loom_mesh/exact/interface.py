@@ -1,7 +1,19 @@
 """The operations that a backend provides. Every backend returns the values of `NumpyBackend`, bit for bit.
 
 That holds for every input, infinities and NaN included. The exceptions are the sign of a zero, and the sign and
-payload of a NaN: apply `formulas.clip_values` and add 0.0 before hashing.
+payload of a NaN: apply `formulas.clip_values` and add 0.0 before hashing. The specification is:
+
+1. Each float32 slice along a reduction axis is rounded, ties to even, to multiples of a power of two, its step, so
+   that `abs(code) < 2**(bits - 1)`.
+2. A product is the exact integer sum, rounded to float32, times the left step, times the right step. Operands have
+   8 bits. The logit gradient has 15, or 22 if the vocabulary exceeds 1,024.
+3. Other sums use 22 bits and one rounding.
+4. Attention reduces in blocks of 128 positions, whose results are added in ascending order.
+5. Elementwise formulas use only `+ - * / sqrt`, without FMA or libm.
+6. A slice with NaN or a magnitude of at least `2**(101 + bits)` has a NaN step. Attention and the cross entropy clip
+   their inputs to `2**32` in magnitude, and treat NaN as the lower limit.
+
+Losses use libm and must not be hashed. `micro_batch_size` changes the bits; threads and recomputation do not.
 
 Backends hold no mutable state, so threads may share one. Each `apply_*` method returns its output and a function that
 backpropagates through it; that function may be called once, and the arguments must not change before then.

@@ -1,4 +1,14 @@
-"""The one successor of a run that an upgrade has ended, and the proofs of that end and of the successor's start."""
+"""The one successor of a run that an upgrade has ended, and the proofs of that end and of the successor's start.
+
+The new release derives the successor from the last block alone, so every node gets the same run id. The nodes that the
+block counted as ready are its founders. A founder with the last weights and an intact vote log gets the successor's
+log, once. Every other node registers with a nonce before it votes.
+
+A release with a new protocol must:
+- keep `loom --version`, the options of `loom node`, `network.record_transfer` and the files of `node.releases`;
+- freeze the previous rules in `stored_runs`, and make `verify_run_end` and `derive_upgraded_genesis` read with them;
+- derive the same successor as every other release of that protocol, so the planner is part of the protocol.
+"""
 
 from typing import NamedTuple, TypeVar
 

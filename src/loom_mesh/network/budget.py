@@ -1,8 +1,12 @@
-"""One counter for all bytes of a window of the traffic cap. docs/protocol.md lists what it bounds, and what escapes it.
+"""One counter for all bytes of a window of the traffic cap.
 
 It counts, at IP level, what was sent and received, what is queued, and the largest reply to each open request. An
 account may spend only while `counter + exposure + its reserve <= limit`. The exposure is what the peers with credit can
 send before a revocation reaches them. The reserve is what the more urgent accounts need to end the epoch.
+
+Credit cannot stop leased parts, first contacts, keepalives, datagrams for a previous process, or a flood. The schedule
+bounds the first, and the sender's `opening_share` the second. A full node keeps answering keepalives, since silence
+would make its peers open the path again.
 """
 
 import math

@@ -1,4 +1,12 @@
-"""The records with which a node follows an upgrade that it has missed: their files, server and download."""
+"""The records with which a node follows an upgrade that it has missed: their files, server and download.
+
+Different runs share no session keys, so a stalled node asks its public peers for these files of `upgrades/`:
+
+ID.end      The last block and the state before it. Its signers must be over half of the registry that the node knows.
+ID.block-N  One of the last blocks with its delta, checked against its certificate and manifest.
+ID.start    The root of the successor's weights, checked against the founders' first commit certificate. Only the new
+            release can check it, and that downloads the missed blocks if it is false.
+"""
 
 import asyncio
 import contextlib

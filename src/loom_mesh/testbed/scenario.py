@@ -1,4 +1,8 @@
-"""A scenario for real processes and for the simulator, as written in a TOML file."""
+"""A scenario for real processes and for the simulator, as written in a TOML file.
+
+It also takes the tables of `RunConfig`. Unlike `loom init`, it does not tune the payload and the task.
+`adversaries.catalog` lists the values of `hostile.behaviors`.
+"""
 
 from typing import Annotated, Literal, TypeAlias
 
@@ -15,19 +19,19 @@ Sigma: TypeAlias = Annotated[float, Meta(ge=0, le=4)]  # Of a log-normal distrib
 PositiveFloat: TypeAlias = Annotated[float, Meta(gt=0, le=1e9)]
 DiskState: TypeAlias = Literal["intact", "old", "empty", "corrupt", "new_identity"]
 FaultKind: TypeAlias = Literal[
-    "kill",
+    "kill",  # SIGKILL, then a restart with `disk`.
     "kill_leader",
-    "leave",
-    "join",
-    "pause",
+    "leave",  # SIGTERM, then a restart with `disk`.
+    "join",  # Adds hosts.
+    "pause",  # SIGSTOP.
     "pause_leader",
-    "partition",
-    "one_way_partition",
+    "partition",  # Drops datagrams in both directions.
+    "one_way_partition",  # Drops only the outbound ones.
     "slow",
-    "stall_audits",
+    "stall_audits",  # The nodes start no audit.
     "degrade_link",
-    "change_address",
-    "mirror_outage",
+    "change_address",  # Renumbers the hosts, and clears their NAT mappings.
+    "mirror_outage",  # The mirror of `data.source = "shards"` answers 503.
 ]
 # An "impairment", such as delayed datagrams or a lost data mirror, concerns only the progress verdict.
 OutageKind: TypeAlias = Literal["partition", "suspension", "full_disk", "impairment"]

@@ -1,4 +1,27 @@
-"""Computes `report.json`. docs/testbed.md describes each field."""
+"""Computes `report.json`. Its main fields are:
+
+promises, violations, progress, unexpected_exits
+    The verdicts, which docs/testbed.md defines.
+validation_losses, time_to_target_seconds, epoch_durations_seconds
+    By block. Those after `last_merged_epoch` only settle credit and audits.
+roofline_epoch_seconds
+    The longer of one task, and the time in which the actual uplinks send payload, control messages and snapshots.
+max_traffic_fraction, max_literal_traffic_fraction
+    The worst window, with and without renewals.
+itemized_windows
+    The largest windows above 90% of the cap, with the node's roles and its bytes by message class.
+merged_tokens_per_second, roofline_tokens_per_second
+    The roofline has each group at its threshold-th fastest registered honest member.
+merged_update_share, credit_per_node_epoch
+    The share omits epochs with too many hostile nodes or over a fifth unavailable, and the next two.
+rejoin_seconds, unfinished_rejoin_seconds, faults
+    The recovery times.
+cpu_seconds_per_node_epoch, resource_samples, machine_load
+    The cost.
+cpu_wait_share, is_short_of_cpu
+    The share of the time in which a node's event loop waited for a core. Above `MAX_CPU_WAIT_SHARE`, use a lower
+    `time_compression` or more machines.
+"""
 
 import collections
 import heapq
