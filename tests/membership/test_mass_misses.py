@@ -23,12 +23,13 @@ def simulation():
     return simulation
 
 
-def count_senders(simulation, miss_count, suspect_count):
+def count_senders(simulation, miss_count, suspect_count, uncounted_leaders=()):
     """Each node sees itself and further ids with `miss_count` misses."""
     sender_count = 0
     for host in simulation.hosts:
         core = host.process.core
         state = replace(core.local.state, missed_heartbeats=dict.fromkeys(range(suspect_count), miss_count))
+        state = replace(state, uncounted_leaders=uncounted_leaders)
         core.membership._registration_epoch = -1
         Membership.submit_registration(core.membership, state, b"")
         messages = [item.message for item in core.services.outbox.take_effects() if isinstance(item, SendMessage)]
@@ -43,6 +44,10 @@ def test_few_suspects_and_those_near_eviction_all_send_a_presence(simulation, mi
 
 def test_few_of_many_suspects_send_a_presence(simulation):
     assert count_senders(simulation, 3, 600) <= NODE_COUNT // 4
+
+
+def test_blocks_without_an_attendance_end_the_draw_as_misses_do(simulation):
+    assert count_senders(simulation, 3, 600, uncounted_leaders=(0, 1)) == NODE_COUNT
 
 
 def test_one_miss_exempts_no_profile_from_the_rate_limit(simulation):

@@ -2,6 +2,9 @@
 
 The heartbeats of a quorum count one miss for every other node. A leader selects them, so an eviction takes either many
 misses under distinct leaders, or few misses and the reports of drawn witnesses, who sign only if epochs are long.
+
+In a large mesh, about half of the blocks hold no new attendance. A suspect sends a `Presence`, which their leaders
+could have included, so the next attendance that lacks it counts those blocks too. See journal/eviction-time.md.
 """
 
 from collections import Counter
@@ -20,6 +23,7 @@ from loom_mesh.chain.thresholds import compute_quorum
 EVICTION_MISS_COUNT = 12
 EVICTION_LEADER_COUNT = 8
 SUSPECT_MISS_COUNT = 3  # Witnesses report such a node, and one more miss then evicts it.
+MAX_UNCOUNTED_BLOCK_COUNT = 3  # In a row. An eviction without witnesses therefore takes at least six attendances.
 WITNESS_COUNT = 10
 WITNESS_THRESHOLD = 6
 MAX_REPORT_AGE_EPOCHS = 2
@@ -39,6 +43,11 @@ def can_count_misses(state: ChainState, attendance: Attendance) -> bool:
     if assignment is None or attendance.epoch <= state.attendance_epoch:
         return False
     return decode_mask(attendance.aggregate.signers).bit_count() >= compute_quorum(len(assignment.registry))
+
+
+def count_due_misses(state: ChainState, miss_count: int) -> int:
+    """Return `miss_count` plus the blocks since the latest counted attendance that are misses if the next one is."""
+    return miss_count + (miss_count >= SUSPECT_MISS_COUNT) * len(state.uncounted_leaders)
 
 
 @cache_recent_calls(CACHED_ATTENDANCE_COUNT)
@@ -86,7 +95,7 @@ class AbsenceEditor:
         state, epoch = self._state, attendance.epoch
         if (assignment := state.find_assignment(epoch)) is None:
             return False
-        # One block counts at most one miss, so an eviction takes the blocks of several leaders.
+        # The misses never outnumber the blocks, so an eviction takes the blocks of several leaders.
         counts_misses = self._attendance_epoch == state.attendance_epoch and can_count_misses(state, attendance)
         cancelled = _select_cancelled_misses(self._missed, assignment, attendance, self._attendance_epoch - epoch)
         if not (counts_misses or (cancelled and self._clearing_count < MAX_CLEARING_COUNT)):
@@ -102,7 +111,7 @@ class AbsenceEditor:
             self._attendance_epoch = epoch
             for node_id in _select_missing_nodes(assignment.registry, attendance):
                 if self._verifier.accounts[node_id].presence_epoch < epoch:
-                    self._missed[node_id] = self._missed.get(node_id, 0) + 1
+                    self._missed[node_id] = count_due_misses(state, self._missed.get(node_id, 0)) + 1
         return True
 
     def apply_absence(self, absence: Absence) -> bool:
@@ -136,11 +145,11 @@ class AbsenceEditor:
     def list_nodes_with_misses(self, min_count: int = 1) -> list[int]:
         return [node_id for node_id, count in self._missed.items() if count >= min_count]
 
-    def list_absent_nodes(self, leader: int) -> list[int]:
+    def list_absent_nodes(self, leader: int | None) -> list[int]:
         """Return the nodes that a block of `leader` may evict, the longest absent first."""
         overdue = sorted((-count, node_id) for node_id, count in self._missed.items() if count > SUSPECT_MISS_COUNT)
         leader_count = count_required_leaders(self._state, EVICTION_LEADER_COUNT) if overdue else 0
-        leaders = self._list_attendance_leaders(leader)
+        leaders, _ = self._list_leaders(leader)
         return [
             node_id
             for _, node_id in overdue
@@ -148,16 +157,20 @@ class AbsenceEditor:
             or ((count := self._missed[node_id]) >= EVICTION_MISS_COUNT and len(set(leaders[:count])) >= leader_count)
         ]
 
-    def build_state(self, state: ChainState, leader: int) -> ChainState:
+    def build_state(self, state: ChainState, leader: int | None) -> ChainState:
         """Return `state`, which has the edited registry, with the edited misses."""
-        registry = set(state.registry)
+        registry, (attendance_leaders, uncounted_leaders) = set(state.registry), self._list_leaders(leader)
         return replace(
             state,
             missed_heartbeats={node_id: count for node_id, count in self._missed.items() if node_id in registry},
             attendance_epoch=self._attendance_epoch,
-            attendance_leaders=self._list_attendance_leaders(leader),
+            attendance_leaders=attendance_leaders,
+            uncounted_leaders=uncounted_leaders,
         )
 
-    def _list_attendance_leaders(self, leader: int) -> tuple[int, ...]:
-        has_counted = self._attendance_epoch > self._state.attendance_epoch
-        return ((leader,) * has_counted + self._state.attendance_leaders)[:MAX_ATTENDANCE_LEADER_COUNT]
+    def _list_leaders(self, leader: int | None) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Return the `attendance_leaders` and the `uncounted_leaders` after a block of `leader`."""
+        state, current = self._state, () if leader is None else (leader,)
+        if self._attendance_epoch > state.attendance_epoch:
+            return (*current, *state.uncounted_leaders, *state.attendance_leaders)[:MAX_ATTENDANCE_LEADER_COUNT], ()
+        return state.attendance_leaders, (*current, *state.uncounted_leaders)[:MAX_UNCOUNTED_BLOCK_COUNT]

@@ -99,8 +99,8 @@ class StateEditor:
     def list_nodes_with_misses(self, min_count: int) -> list[int]:
         return self._registry.absences.list_nodes_with_misses(min_count)
 
-    def build_state(self, leader: int) -> ChainState:
-        """Activate the changes that are due, and return the edited state."""
+    def build_state(self, leader: int | None) -> ChainState:
+        """Activate the changes that are due, and return the edited state. The default block has no `leader`."""
         pending, authority = [], self._state.authority
         for steering in self._state.pending_steering:
             if is_due(self._state, steering):

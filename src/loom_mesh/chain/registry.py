@@ -179,7 +179,7 @@ class RegistryEditor:
     def revoke_invitation(self, invitation_id: bytes, expiry_epoch: int) -> None:
         self._used_invitations[invitation_id] = max(expiry_epoch, self._used_invitations.get(invitation_id, 0))
 
-    def build_state(self, state: ChainState, leader: int) -> ChainState:
+    def build_state(self, state: ChainState, leader: int | None) -> ChainState:
         """Remove leaving, banned and absent nodes, and return `state` with the edited fields."""
         registry, leavers = set(self._registry), sorted(self._list_leavers())
         unavailable = {*self.banned, *self.absences.list_nodes_with_misses()}

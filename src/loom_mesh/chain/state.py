@@ -333,7 +333,7 @@ class ChainState(Record, frozen=True, dict=True):
     merged_token_count: int
     missed_heartbeats: dict[int, int]  # Consecutive misses of registered nodes, if any.
     attendance_epoch: int  # Epoch of the latest heartbeats on the chain.
-    attendance_leaders: tuple[int, ...]  # Of the latest blocks that counted misses, the newest first.
+    attendance_leaders: tuple[int, ...]  # Of the latest blocks that count as misses, the newest first.
     assignments: tuple[Assignment, ...]  # Epochs `epoch + 1` to `epoch + pipeline_depth`.
     next_leader: int  # Leader of the first epoch without an assignment; it collects operations now.
     failed_leaders: tuple[int, ...]  # The latest leaders whose views timed out. They do not lead view 0.
@@ -354,6 +354,7 @@ class ChainState(Record, frozen=True, dict=True):
     proved_tasks: tuple[tuple[bytes, int], ...] = ()  # Key hash and epoch of those that the latest block has credited.
     tree_seeds: tuple[bytes, ...] = ()  # See `chain.tree_keys`.
     next_era: Era | None = None  # Announced in advance. Large changes of the registry can still replace it.
+    uncounted_leaders: tuple[int, ...] = ()  # Of the latest blocks since those of `attendance_leaders`.
 
     @property
     def trained_epoch_count(self) -> int:

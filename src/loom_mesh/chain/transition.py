@@ -53,7 +53,7 @@ from loom_mesh.chain.state import (
 )
 from loom_mesh.chain.steering import add_restore_point, has_training_ended
 from loom_mesh.chain.task_sizes import advance_task_feedback
-from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.chain.thresholds import compute_quorum, has_leader
 from loom_mesh.chain.tree_keys import advance_tree_seeds
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
@@ -177,7 +177,7 @@ class ChainRules:
     def _apply_operations(self, state: ChainState, body: Body, view: int) -> ChainState:
         editor = StateEditor(self.genesis, self.scheme, state)
         editor.apply_body(body)
-        return editor.build_state(state.assignments[0].get_leader(view))
+        return editor.build_state(state.assignments[0].get_leader(view) if has_leader(view) else None)
 
     def apply_bodies(self, state: ChainState, bodies: Iterable[Body]) -> ChainState:
         """Return a state that tells which operations would still apply after blocks with `bodies`."""

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, count_due_misses
 from loom_mesh.chain.admission import Ticket, compute_expiry_epoch, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import (
@@ -43,6 +43,7 @@ class Registration(NamedTuple):
     author_count: float  # Bounds the nodes that have the same cause to send one now.
     # If its cause is this node's misses: the nodes among which few senders are drawn. The next attendance clears most.
     suspect_count: int = 0
+    is_endangered: bool = False  # Its misses have reached `URGENT_MISS_COUNT`.
 
 
 def must_await_history(state: ChainState, node_id: int | None) -> bool:
@@ -93,13 +94,13 @@ def create_registration(
     else:
         return None
     suspect_count, miss_count = 0, state.missed_heartbeats.get(node_id, 0)
+    due_count = count_due_misses(state, miss_count)
     if node_id in state.registry and miss_count + lag_epochs >= miss_limit:
-        can_wait = miss_count + lag_epochs < URGENT_MISS_COUNT and not (nonce or departed or expects_reports(local))
+        can_wait = due_count + lag_epochs < URGENT_MISS_COUNT and not (nonce or departed or expects_reports(local))
         suspect_count = 1 + can_wait * sum(count >= miss_count for count in state.missed_heartbeats.values())
     epoch = max(state.epoch, min(local.state.epoch + lag_epochs, state.epoch + MAX_UNVERIFIED_EPOCHS))
-    return Registration(
-        local.sign_operation(Presence(node_id, epoch, b"", profile, nonce)), author_count, suspect_count
-    )
+    presence = local.sign_operation(Presence(node_id, epoch, b"", profile, nonce))
+    return Registration(presence, author_count, suspect_count, due_count >= URGENT_MISS_COUNT)
 
 
 def create_departure(local: LocalState, registry_index: int) -> Departure:
