@@ -362,6 +362,23 @@ def test_lock_keeps_its_view_twice_as_long_while_no_later_view_has_a_proposal():
     assert measure_view_seconds(False) > 2 * measure_view_seconds(True)
 
 
+@pytest.mark.parametrize("is_lock_first", [True, False])
+def test_lock_and_a_later_proposal_of_another_block_open_the_third_view_within_three_phases(mesh, is_lock_first):
+    locked, pacemaker = mesh.create_block(0), mesh.host.process.core.consensus.instance.pacemaker
+    pacemaker.held_share = 1
+    messages = [mesh.create_certificate(Kind.PREPARE, 0, locked), mesh.create_proposal(1, mesh.create_block(1))]
+    mesh.create_proposal(0, locked)  # Peers then serve the block.
+    if not is_lock_first:
+        mesh.wait_for_view(1)
+    start_time = mesh.scheduler.now
+    for message in messages if is_lock_first else reversed(messages):
+        mesh.deliver_message(mesh.peers[0], message)
+        mesh.scheduler.advance_time(0.1)
+    assert mesh.has_voted(Kind.PREPARE, 1, mesh.create_block(1)) != is_lock_first
+    mesh.scheduler.advance_time(start_time + 3 * pacemaker.get_phase_seconds() - mesh.scheduler.now)
+    assert pacemaker.view == 2
+
+
 def test_node_casts_no_vote_in_a_view_before_its_latest_prepare_vote(mesh, interrupt_node):
     old, new = mesh.create_block(0), mesh.create_block(1)
     mesh.wait_for_view(1)

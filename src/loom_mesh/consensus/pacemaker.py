@@ -20,7 +20,9 @@ MAX_TIMEOUT_EXPONENT = 12
 PREPARE_PHASES, LATER_PROPOSAL_PHASES, MIN_VOTE_PHASES = 4.5, 2, 1.5
 LEADER_SKEW_DELTAS = 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
-LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 5
+LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 2.5
+# From the second block of view 0. A lock must arrive before the next proposal, so aggregators drop the votes earlier.
+SPLIT_VOTE_PHASES, SPLIT_VIEW_PHASES = 1.25, 2
 
 
 class Pacemaker:
@@ -68,7 +70,7 @@ class Pacemaker:
 
         self._timers.cancel("lock")
         if self.view < VIEWS_PER_ROUND:
-            seconds = max(MIN_VOTE_PHASES * self._get_phase_seconds(), self._get_delta_seconds())
+            seconds = max(MIN_VOTE_PHASES * self.get_phase_seconds(), self._get_delta_seconds())
             self._timers.schedule("lock", seconds, handle_expiry)
 
     def get_timeout_factor(self) -> float:
@@ -110,7 +112,7 @@ class Pacemaker:
             self._timers.cancel("view")
             self._timers.schedule("view", max(0, delay), self._on_view_expired)
 
-    def _get_phase_seconds(self) -> float:
+    def get_phase_seconds(self) -> float:
         timing, node_count = self.local.timing, len(self.local.state.registry)
         return self.get_timeout_factor() * (timing.estimate_phase_seconds(node_count) + timing.hop_seconds)
 
@@ -120,13 +122,17 @@ class Pacemaker:
 
     def _compute_deadline(self) -> float:
         timing, factor, log = self.local.timing, self.get_timeout_factor(), self._voter.log
-        phase_seconds, spread_seconds = self._get_phase_seconds(), factor * timing.spread_seconds
+        phase_seconds, spread_seconds = self.get_phase_seconds(), factor * timing.spread_seconds
         active_view = self.find_active_view()
         deadline = self._view_time + self._compute_proposal_seconds(phase_seconds, spread_seconds)
-        if active_view == log.lock_view:
+        has_block = self.view == log.lock_view or self.view in self._proposals.by_view
+        if active_view == log.lock_view or (log.lock and active_view is None and has_block):
             is_contested = any(view > log.lock_view for view in self._proposals.by_view)
             phase_count = CONTESTED_LOCK_PHASES if is_contested else LOCK_PHASES
-            return max(deadline, max(self._block_time, self.min_commit_time) + phase_count * phase_seconds)
+            lock_deadline = max(self._block_time, self.min_commit_time) + phase_count * phase_seconds
+            return lock_deadline if has_block else max(deadline, lock_deadline)
+        if self.view == active_view == 0 and self._proposals.is_first_view_split():
+            return self._block_time + SPLIT_VIEW_PHASES * phase_seconds
         if active_view is None and not self.is_awaiting_lock():
             return deadline
         if self._needs_newcomers:  # They request the data only once they have the proposal.

@@ -51,6 +51,11 @@ class ProposalTable:
             return self.derived_block
         return expand_proposal(proposal, self._parent) if (proposal := self.find_proposal(view)) else None
 
+    def is_first_view_split(self) -> bool:
+        """Return whether the leader's proposal omits a part that has arrived. Each node votes for its earlier block."""
+        proposal = self.by_view.get(0)
+        return proposal is not None and self.derived_block not in (None, expand_proposal(proposal, self._parent))
+
     def find_active_view(self, log: VoteLog, open_view: int) -> int | None:
         """Return the latest view up to `open_view` with a block for which `log` permits a vote."""
         for view in range(open_view, log.view - 1, -1):
