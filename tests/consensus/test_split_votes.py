@@ -56,6 +56,18 @@ def test_merge_that_arrives_a_phase_after_its_deadline_is_in_the_block(simulatio
     assert list_event_times(simulation, "proposed", epoch=EPOCH) == []
 
 
+def test_leader_of_an_epoch_without_any_part_awaits_no_merge(simulation, monkeypatch):
+    add_slice = EpochExchange._add_slice
+    monkeypatch.setattr(
+        EpochExchange, "_add_slice", lambda item, *rest: item.assignment.epoch == EPOCH or add_slice(item, *rest)
+    )
+    assert simulation.run_to_epoch(EPOCH)
+    leader = simulation.monitor.chain[EPOCH].state.recent[-1].assignment.leader
+    events = [item for item in simulation.monitor.records.events if item.fields.get("epoch") == EPOCH]
+    times = {item.name: item.time for item in events if item.host_index == leader}
+    assert times["proposed"] - times["applied"] < simulation.hosts[leader].process.core.local.timing.hop_seconds
+
+
 def test_split_view_ends_within_three_phases(simulation, late_parts, monkeypatch):
     accept_proposal, phase_seconds = Consensus.accept_proposal, []
 
