@@ -152,6 +152,9 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     # Multiplies link rates and the churn rate, and divides latencies and downtimes. Compute time is not compressed.
     time_compression: PositiveFloat = 1.0
     target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # What AdamW reaches after 1M, 4M and 16M tokens.
+    # Real processes steer `final_epoch` to the first validated epoch with the lowest of those losses. It is off because
+    # it makes the length of a run vary; turn it on to save the remaining epochs. See journal/final-checks.md.
+    ends_at_target_loss: bool = False
     validation_sequence_count: Annotated[int, Meta(gt=0, le=2**16)] = VALIDATION_SEQUENCE_COUNT
     validation_interval_epochs: PositiveInt = 1  # The other epochs have no loss in the report.
     # The run fails if no epoch is finalized for this long outside a timed fault. By default derived from the plan.
@@ -165,6 +168,8 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.mesh.final_epoch is not None:
             raise ValueError(f"set duration_epochs instead of mesh.final_epoch={self.mesh.final_epoch}")
+        if self.ends_at_target_loss and not (self.target_losses and self.validation_interval_epochs > 1):
+            raise ValueError("ends_at_target_loss requires target_losses, and validation_interval_epochs above 1")
         for index, fault in enumerate(self.faults):
             if fault.kind != "join" and (fault.node_count or 0) > self.node_count:
                 raise ValueError(f"faults[{index}].node_count={fault.node_count} exceeds node_count={self.node_count}")

@@ -272,6 +272,36 @@ def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
 
 
 @pytest.mark.slow
+def test_probe_makes_no_node_fetch_an_epoch_that_enough_disks_hold(scenario_path, tmp_path, monkeypatch):
+    def create_core(settings, environment):
+        def record_event(name, fields):
+            if name == "finalized" and fields["epoch"] == 3 and settings.name == "node0":
+                environment.store.delete_blobs(list_part_digests(core.archive.read_entry(1).manifest))
+                core.archive.write_values({"entry/1": None})
+            environment.record_event(name, fields)
+
+        core = NodeCore(settings, dataclasses.replace(environment, record_event=record_event))
+        return core
+
+    monkeypatch.setattr(node_image, "NodeCore", create_core)
+    monkeypatch.setattr("loom_mesh.sync.history.repair.History.handle_tick", lambda *_: None)
+    monkeypatch.setattr(NodeCore, "fetch_epoch", lambda *_, **__: (tmp_path / "fetched").touch())
+    report = build_report(record_history(scenario_path, tmp_path, duration_epochs=3, faults=()))
+    assert list_failures(report) == [] and not (tmp_path / "fetched").exists()
+
+
+@pytest.mark.slow
+def test_run_that_ends_at_its_target_loss_keeps_p6_only_with_that_loss(scenario_path, tmp_path):
+    changes = {"duration_epochs": 1000, "target_losses": (4.9,), "validation_interval_epochs": 2, "faults": ()}
+    history = record_history(scenario_path, tmp_path, ends_at_target_loss=True, **changes)
+    report = build_report(history)
+    assert list_failures(report) == [] and report["time_to_target_seconds"]["4.9"]
+    assert report["last_merged_epoch"] < 100 and build_chain(history).states[-1].is_finished
+    losses = dict.fromkeys(history.collect_losses(), 4.91)
+    assert list_broken_promises(replace_last(history, WeightsEvaluated, validation_losses=losses)) == ["P6"]
+
+
+@pytest.mark.slow
 def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, monkeypatch):
     monkeypatch.setattr(thresholds.compute_quorum, "__code__", (lambda node_count: node_count // 2).__code__)
 

@@ -6,6 +6,7 @@ import math
 from collections.abc import Iterable, Iterator
 
 from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.steering import has_training_ended
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
     FaultChanged,
@@ -131,6 +132,13 @@ def _list_partitions(history: History) -> Iterator[tuple[float, float, set[str]]
             )
 
 
+def _has_ended_at_target(history: History, chain: RecordedChain) -> bool:
+    """Return whether certified weights have the lowest target loss, and the chain itself has ended the training."""
+    scenario, losses = history.scenario, history.collect_losses().values()
+    is_reached = scenario.ends_at_target_loss and min(losses, default=math.inf) <= min(scenario.target_losses)
+    return is_reached and has_training_ended(chain.states[-1])
+
+
 def check_pause_and_resumption(history: History, chain: RecordedChain) -> Iterator[str]:
     """P6: no epoch begins and ends without a quorum of connected, running nodes, and the run reaches its end."""
     uptimes, partitions, times = _list_uptimes(history), list(_list_partitions(history)), chain.finalization_times
@@ -147,5 +155,5 @@ def check_pause_and_resumption(history: History, chain: RecordedChain) -> Iterat
                 connected_count = min(connected_count, max(len(running & side), len(running - side)))
         if not is_quorum(connected_count, len(state.registry)):
             yield f"epoch {epoch} was finalized while {connected_count} of {len(state.registry)} nodes were connected"
-    if chain.last_epoch < history.scenario.duration_epochs:
+    if chain.last_epoch < history.scenario.duration_epochs and not _has_ended_at_target(history, chain):
         yield f"finalization stopped at epoch {chain.last_epoch} of {history.scenario.duration_epochs}"

@@ -16,6 +16,7 @@ from loom_mesh.testbed.checker.history import (
     FaultChanged,
     Finalized,
     HistoryFile,
+    LossMeasured,
     MachineStarted,
     NodeLoaded,
     NodeStarted,
@@ -29,6 +30,7 @@ from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.observer import Observer
 from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
+from loom_mesh.testbed.cluster.target_loss import request_end_of_training
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 from loom_mesh.testbed.emulation.tunnel import Phase
 from loom_mesh.testbed.scenario import Scenario
@@ -227,6 +229,14 @@ class Launcher:
                     node.finalized_epoch = -1
                 case _:
                     self.log.log_observation(observation)
+                    if isinstance(observation, LossMeasured):
+                        self._handle_loss(observation.loss)
+
+    def _handle_loss(self, loss: float) -> None:
+        scenario, state = self._scenario, self.observer.state
+        if scenario.ends_at_target_loss and loss <= min(scenario.target_losses) and not state.steering_count:
+            request_end_of_training(self.image.population, self.supervisor, state)
+            self.log.log_event("the last target loss is reached; steering ends the training")
 
     def _find_node(self, name: str) -> Node | None:
         node = self.supervisor.nodes[self.image.population.parse_slot(name)]

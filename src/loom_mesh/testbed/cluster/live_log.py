@@ -59,7 +59,7 @@ class LiveLog:
 
     def log_epoch(self, suffix: str = "") -> None:
         state, entry = self._observer.state, self._observer.read_entry(self._observer.state.epoch)
-        assignment, final_epoch = state.recent[-1].assignment, self._scenario.duration_epochs
+        assignment, final_epoch = state.recent[-1].assignment, state.controls.final_epoch
         if assignment.has_task:
             position = f"epoch {assignment.training_epoch:3}/{final_epoch}"
             content = f"updates {len(list_merged_groups(entry.manifest))}/{assignment.era.group_count}"

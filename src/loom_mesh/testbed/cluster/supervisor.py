@@ -44,6 +44,7 @@ class Node:
     has_corrupt_disk: bool = False
     finalized_epoch: int = -1  # Since the last start; -1 until the node has loaded its store.
     start_epoch: int = 0  # The mesh's epoch at the last start.
+    store_epoch: int = 0  # The same at the last start without a store.
     final_readings: tuple[Counters, CpuUsage] | None = None  # From the end of the recording, if the node runs on.
 
     def send_signal(self, number: int) -> None:
@@ -80,6 +81,8 @@ class Supervisor:
         node.name = population.get_name(slot, node.generation)
         node.finalized_epoch = -1
         node.start_epoch = max(state.epoch, self._network.progress.epoch)  # On a new machine, `state` is the genesis.
+        if not self.get_directory(node).store_path.exists():
+            node.store_epoch = node.start_epoch
         self._create_directory(node, state)
         identities = [state.accounts[node_id].identity for node_id in state.roster.public_nodes if state.epoch]
         addresses = {identity.transport_key: self._get_advertised_address(identity.name) for identity in identities}

@@ -47,6 +47,19 @@ def fork_process(run_child: Callable[[], None], has_children: bool = False) -> B
 
 
 @contextlib.contextmanager
+def run_in_background(run_child: Callable[[], None]) -> Iterator[None]:
+    """Wait for the forked child at the end of the block. Raise OSError if it failed."""
+    process = fork_process(run_child, has_children=True)
+    try:
+        yield
+        process.join()
+    finally:
+        process.kill()
+    if process.exitcode:
+        raise OSError(f"a child process ended with exitcode={process.exitcode}")
+
+
+@contextlib.contextmanager
 def open_fork_pool(value: object, worker_count: int) -> Iterator[Callable[..., Future[Any]]]:
     """Yield `submit(function, *arguments)`. A worker calls `function(value, *arguments)`; `value` is not pickled."""
     context = multiprocessing.get_context("fork")

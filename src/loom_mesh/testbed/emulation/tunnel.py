@@ -32,14 +32,16 @@ class Phase(IntEnum):
     RUNNING = 2
     SETTLING = 3  # The run is over, and the machine waits for its nodes to reach the last epoch.
     SETTLED = 4
-    PROBED = 5  # The machine has no more requests to its nodes, which may ask those of other machines.
-    COLLECTED = 6  # The first machine has all histories.
+    COUNTED = 5  # The machine has read the disks of its nodes.
+    PROBED = 6  # The machine has no more requests to its nodes, which may ask those of other machines.
+    COLLECTED = 7  # The first machine has all histories and the results of all replays.
 
 
 class MachineStatus(ctypes.BigEndianStructure):
     _fields_ = (
         ("epoch", ctypes.c_uint32),  # The latest one that an honest node has finalized.
         ("chain_epoch", ctypes.c_uint32),  # The latest one that the observer has fetched, from `Phase.SETTLED` on.
+        ("copy_count", ctypes.c_uint32),  # Of the rarest epoch on its nodes' disks, from `Phase.COUNTED` on.
         ("overrun_count", ctypes.c_uint32),
         ("cpu_wait_share", ctypes.c_float),
         ("is_stopped", ctypes.c_uint8),  # The run ends early, on request.

@@ -26,6 +26,7 @@ from loom_mesh.testbed.checker.history import (
 )
 from loom_mesh.testbed.checker.recorded_chain import RecordedChain, build_chain
 from loom_mesh.testbed.checker.report import Report, build_report
+from loom_mesh.testbed.cluster.final_checks.holdings import HoldingsProbe
 from loom_mesh.testbed.cluster.final_checks.published_files import PublishedFiles, serve_files
 from loom_mesh.testbed.cluster.final_checks.replay import ReplayedUpdate, ShareRecords, compare_updates, replay_groups
 from loom_mesh.testbed.cluster.final_checks.shares import Share, divide_replay
@@ -34,6 +35,7 @@ from loom_mesh.testbed.cluster.live_log import LiveLog
 from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.observer import Observer
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
+from loom_mesh.testbed.emulation.processes import run_in_background
 from loom_mesh.testbed.emulation.router import PROGRESS_INTERVAL_SECONDS
 from loom_mesh.testbed.emulation.tunnel import Phase
 
@@ -66,10 +68,17 @@ class Inspection:
         """Ask the nodes for what P1 promises, and for the records that this machine replays."""
         self._progress.local.chain_epoch = self._observer.state.epoch
         self._progress.local.phase = Phase.SETTLED
-        source, self._share = self._probe_holdings(), self._select_share()
-        self._records = self._download_records(source, self._share) if source and self._share else None
-        if self._network.machine_count > 1 and not (self._index or self._share):  # The others download meanwhile.
-            self._own_chain = build_chain(read_history([self._history.path]))
+        probe = self._create_probe()
+        probe.probe_disks(self._core_count, max_node_count=1)
+        with contextlib.ExitStack() as cleanup:
+            if probe.count_min_copies():  # That node rebuilds old weights on one core while the others are probed.
+                cleanup.enter_context(run_in_background(lambda: self._complete_probe(probe)))
+            else:
+                self._complete_probe(probe)
+            source, self._share = probe.find_largest_holder(), self._select_share()
+            self._records = self._download_records(source, self._share) if source and self._share else None
+            if self._network.machine_count > 1 and not (self._index or self._share):  # The others download meanwhile.
+                self._own_chain = build_chain(read_history([self._history.path]))
 
     def finish_run(self, output_directory: Path) -> Report | None:
         """Stop the nodes and replay. Return the report on the first of several machines."""
@@ -101,16 +110,39 @@ class Inspection:
             return progress.phase == Phase.COLLECTED
         return share is None or share.machines[0] == self._index or not progress.is_alive(share.machines[0])
 
-    def _wait_for_machines(self, phase: Phase) -> None:
-        timeout_seconds = self._image.population.stall_timeout_seconds
-        timeout_seconds += PROBE_TIMEOUT_SECONDS_PER_EPOCH * self._observer.state.epoch
-        self._wait_until(lambda: self._progress.has_all_reached(phase), timeout_seconds)
+    def _get_timeout_seconds(self) -> float:
+        probe_seconds = PROBE_TIMEOUT_SECONDS_PER_EPOCH * self._observer.state.epoch
+        return self._image.population.stall_timeout_seconds + probe_seconds
 
-    def _probe_holdings(self) -> Node | None:
+    def _wait_for_machines(self, phase: Phase) -> None:
+        self._wait_until(lambda: self._progress.has_all_reached(phase), self._get_timeout_seconds())
+
+    def _count_required_servers(self) -> int:
+        return self._observer.max_registry_size // 3 + 1
+
+    def _create_probe(self) -> HoldingsProbe:
         server_share = min(1, PROBE_REDUNDANCY / max(1, self._network.machine_count - 1))
-        server_count = math.ceil(server_share * (self._observer.max_registry_size // 3 + 1))
+        server_count = math.ceil(server_share * self._count_required_servers())
         self._log.log_event(f"downloading every epoch from {server_count} nodes")
-        return self._observer.probe_holdings(server_count, self._core_count)
+        return HoldingsProbe(self._observer, self._supervisor, self._history, server_count)
+
+    def _complete_probe(self, probe: HoldingsProbe) -> None:
+        """It may run in a child process, so it follows no events."""
+        progress = self._progress
+        probe.probe_disks(self._core_count)
+        progress.local.copy_count = copy_count = probe.count_min_copies()
+        progress.local.phase = Phase.COUNTED
+        self._log.log_event(f"the disks hold {copy_count} of these {probe.server_count} copies of every epoch")
+
+        def needs_restorations() -> bool:
+            machines = [machine for index, machine in enumerate(progress.machines) if progress.is_alive(index)]
+            total_count = sum(item.copy_count for item in machines if item.chain_epoch >= progress.local.chain_epoch)
+            return copy_count < probe.server_count and total_count < self._count_required_servers()
+
+        deadline = time.monotonic() + self._get_timeout_seconds()
+        while needs_restorations() and not progress.has_all_reached(Phase.COUNTED) and time.monotonic() < deadline:
+            time.sleep(PROGRESS_INTERVAL_SECONDS)
+        probe.record_holdings(needs_restorations())
 
     def _select_share(self) -> Share | None:
         """The machines that have the whole chain derive the same shares."""
@@ -135,7 +167,7 @@ class Inspection:
         records, includes_genesis = ShareRecords(self._image, entries, share.epochs), 1 in share.epochs and not position
         try:
             with self._observer.connect_node(source) as url:
-                records.download_records(url, needs_all_deltas=not position)
+                records.download_records(url, is_comparing=not position)
                 evaluation = evaluate_weights(self._image, url, blocks, includes_genesis, self._core_count)
         except (ApiError, ChainError) as error:
             failure = f"{source.name} did not serve the records for the replay: {error}"
@@ -187,14 +219,15 @@ class Inspection:
                         file.write(content)
                     yield from decode_compressed_lines(content, path)
 
-        def wait_for_replays() -> list[Observation]:
-            self._log.log_event("waiting for the replays")
+        def collect_replays() -> list[Observation]:
             observations = list(collect_observations(EPILOGUE_NAME, "ab"))
             self._progress.local.phase = Phase.COLLECTED
+            self._log.log_event(f"all other machines can be released; {directory} has their histories and replays")
             time.sleep(3 * PROGRESS_INTERVAL_SECONDS)  # The router repeats the status.
             return observations
 
         self._log.log_event("collecting the histories")
         history = History(collect_observations(HISTORY_NAME, "wb"))
-        self._log.log_event(f"checking {len(history.observations):,} observations")
-        return build_report(history, wait_for_replays, self._own_chain)
+        self._log.log_event(f"checking {len(history.observations):,} observations while the other machines replay")
+        with ThreadPoolExecutor(1) as pool:
+            return build_report(history, pool.submit(collect_replays).result, self._own_chain)

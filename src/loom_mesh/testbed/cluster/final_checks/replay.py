@@ -5,6 +5,7 @@ Each machine of a team trains some groups. `verify_chain` then takes their updat
 
 import functools
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
@@ -45,13 +46,15 @@ class ShareRecords:
         base_hash = entries[self._base_epoch].block.parent_hash
         self.trusted_checkpoint: tuple[int, bytes] | None = self._base_epoch, base_hash
 
-    def download_records(self, url: str, needs_all_deltas: bool) -> None:
-        """Raise ApiError or ChainError if the node at `url` does not serve one."""
+    def download_records(self, url: str, is_comparing: bool) -> None:
+        """Raise ApiError or ChainError if the node at `url` does not serve one. `compare_updates` reads all epochs."""
         node, max_bytes = RemoteNode(url), self._image.population.genesis.plan.delta_part_bytes
         if self._base_epoch:
-            weights = download_weights(self._image, url, self.read_entry(self._base_epoch).block)
-            self._base = self.learner.deserialize_checkpoint([weights])
-        for entry in self._entries if needs_all_deltas else self._entries[self._base_epoch : self.epochs[-1]]:
+            with ThreadPoolExecutor(1) as pool:  # The node rebuilds the weights from the genesis meanwhile.
+                weights = pool.submit(download_weights, self._image, url, self.read_entry(self._base_epoch).block)
+                self.read_state(self._base_epoch)
+            self._base = self.learner.deserialize_checkpoint([weights.result()])
+        for entry in self._entries if is_comparing else self._entries[self._base_epoch : self.epochs[-1]]:
             for digest in list_part_digests(entry.manifest):
                 self._blobs[digest] = node.fetch_part(entry.block.epoch, digest, max_bytes)
 
