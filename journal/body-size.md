@@ -53,11 +53,9 @@ Once full windows dropped heartbeats, attendances missed 15 to 35% of the nodes.
 These were found by reading the code beside the run's ledger, and changed together with the causes of the lost heartbeats. The next run had 1 to 18 presences per block, and missed under 5% of the nodes.
 
 **Cost.** Attackers that miss heartbeats on purpose can make an honest suspect wait until its fifth miss. That leaves seven blocks for its `Presence` instead of nine. The
-bound on honest evictions was not calculated again.
+[bound on honest evictions](eviction-time.md#honest-evictions) includes that.
 
 Hostile attendances and departures used to take most of a body at 1,000 nodes. With the larger body, and without the attendances that clear no suspect, they take under half.
 Attackers that collect three misses first can still get theirs included.
 
-## Open
-
-Only 60% of the blocks counted misses, because attendances arrive unevenly and a leader takes the latest (R). An eviction therefore takes about 20 epochs, not twelve.
+Only 60% of the blocks held an attendance, which [slowed the evictions](eviction-time.md).

@@ -197,7 +197,8 @@ class StateEditor:
             self._state, credit_periods=tuple(updated if item is period else item for item in periods)
         )
         for node_id, previous_mask, mask in zip(period.members, period.credited, updated.credited, strict=True):
-            self._registry.add_credit(node_id, select_members(mask ^ previous_mask, period.epochs))
+            if mask != previous_mask:
+                self._registry.add_credit(node_id, select_members(mask ^ previous_mask, period.epochs))
         return True
 
     def _apply_equivocation(self, evidence: Equivocation) -> bool:

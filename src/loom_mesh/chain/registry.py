@@ -1,6 +1,6 @@
 """Edits the accounts and the registry: joins, presences, departures, evictions and bans."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -143,8 +143,10 @@ class RegistryEditor:
         self._departures.append((assignment, departure))
         return True
 
-    def add_credit(self, node_id: int, epochs: Iterable[int]) -> None:
-        self._credits[node_id] += sum(self._state.is_creditable(self.banned.get(node_id), epoch) for epoch in epochs)
+    def add_credit(self, node_id: int, epochs: Sequence[int]) -> None:
+        if ban := self.banned.get(node_id):
+            epochs = [epoch for epoch in epochs if self._state.is_creditable(ban, epoch)]
+        self._credits[node_id] += len(epochs)
 
     def add_key_credit(self, key_hash: bytes, update_count: int) -> None:
         """The key's account may have expired. The state keeps no task that a ban voids, so these count as epoch 0."""

@@ -70,7 +70,7 @@ def opens_commitment(proof: LateProof, row: OpenTasks) -> bool:
 
 
 def _credit_period(state: ChainState, period: CreditPeriod, proof: LateProof, first_epoch: int) -> CreditPeriod:
-    for index, node_id in enumerate(period.members if period.group == proof.group else ()):
+    for index, node_id in enumerate(period.members):
         if state.get_key_hash(node_id) == proof.key_hash:
             epochs = (
                 item for item in list_creditable_epochs(state, period, node_id) if first_epoch <= item <= proof.epoch
@@ -84,11 +84,13 @@ def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[
     epochs = [epoch for epoch in list_owned_epochs(row, proof.key_hash) if epoch <= proof.epoch]
     remainder, task_count = remove_owned_tasks(row, proof.key_hash, proof.epoch), len(epochs)
     if row.run_prefix == CURRENT_RUN:
-        periods = tuple(_credit_period(state, period, proof, row.first_epoch) for period in state.credit_periods)
-        for previous, period in zip(state.credit_periods, periods, strict=True):
-            task_count += 0 if period is previous else (sum(period.credited) - sum(previous.credited)).bit_count()
+        periods = list(state.credit_periods)
+        for index, previous in enumerate(state.credit_periods):
+            if previous.group == proof.group:
+                periods[index] = _credit_period(state, previous, proof, row.first_epoch)
+                task_count += (sum(periods[index].credited) - sum(previous.credited)).bit_count()
         proved_tasks = (*state.proved_tasks, *((proof.key_hash, epoch) for epoch in epochs))
-        state = replace(state, credit_periods=periods, proved_tasks=proved_tasks)
+        state = replace(state, credit_periods=tuple(periods), proved_tasks=proved_tasks)
     return replace_rows(state, (remainder if item is row else item for item in state.open_tasks)), task_count
 
 

@@ -90,7 +90,8 @@ class _Forwarded:
 class _Pending(NamedTuple):
     """The forwarded operations that no known block makes redundant."""
 
-    editor: StateEditor  # The pending state with these operations.
+    state: ChainState  # The pending state.
+    editor: StateEditor  # That state with these operations.
     operation_ids: set[bytes]
 
 
@@ -139,7 +140,7 @@ class OperationGossip:
 
     def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
-        self._local, self._pending, now = local, None, self._outbox.time()
+        self._local, now = local, self._outbox.time()
         self._finalization_time, self.has_failed_view = now, False
         self.routine_rate.record_epoch(self._routine_bytes, self._quotas.count_bytes(), len(local.state.registry))
         self._quotas = Quotas(local.plan.body_bytes)
@@ -149,8 +150,10 @@ class OperationGossip:
                     item.epoch += 1
                     self._charge_quotas(item)
         self._forwarded = self._select_retained_items()
+        if self._pending and not self._pending.operation_ids <= self._forwarded.keys():
+            self._pending = None
         self._waiting.handle_finalization()
-        self._pending, self._uploaded_bytes, self._routine_bytes, self._surplus_request_count = None, 0, 0, 0
+        self._uploaded_bytes = self._routine_bytes = self._surplus_request_count = 0
         self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
         self._forgers.clear()
         self._offer_counts.clear()
@@ -167,7 +170,6 @@ class OperationGossip:
 
     def reconsider_operations(self) -> None:
         """The pending state or the quota has changed. Forward the waiting operations that fit now, in a drawn order."""
-        self._pending = None
         self._waiting.shuffle_senders(self._random)
         senders = {operation: key for key, operation in self._waiting.iterate_operations()}
         for operation in sort_by_priority(self._get_pending_state(), list(senders)) if senders else ():
@@ -261,11 +263,12 @@ class OperationGossip:
         return self._uploaded_bytes < UPLOAD_FACTOR * self._get_neighbors().fan_out * self._local.plan.body_bytes
 
     def _get_pending(self) -> _Pending:
-        if self._pending is None:
-            state, ids = self._get_pending_state(), {item.operation: key for key, item in self._forwarded.items()}
+        state = self._get_pending_state()
+        if self._pending is None or self._pending.state is not state:
+            ids = {item.operation: key for key, item in self._forwarded.items()}
             editor = StateEditor(self._local.rules.genesis, self._scheme, state)
             applied = filter(editor.apply_operation, sort_by_priority(state, list(ids)))
-            self._pending = _Pending(editor, {ids[operation] for operation in applied})
+            self._pending = _Pending(state, editor, {ids[operation] for operation in applied})
         return self._pending
 
     def _list_pending_items(self) -> list[_Forwarded]:
