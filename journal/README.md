@@ -77,6 +77,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Operations on the broadcast tree](one-broadcast.md)
 - [Two broadcast trees](broadcast-trees.md)
 - [The size of a body, and bursts of presences](body-size.md)
+- [The time to an eviction](eviction-time.md)
 - [Revocable credit on one counter](revocable-credit.md)
 - [Why full windows still exceeded the cap](cap-margins.md)
 - [One traffic budget](traffic-budget.md)

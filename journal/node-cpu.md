@@ -65,6 +65,17 @@ lost up to a sixth of their cores to other tenants.
 | Kernel | 11% |
 | BLS, although each machine checks a signature once | 7% |
 
+## Pending operations
+
+The loop's time grew with the bodies. We replayed blocks 96 to 125 of the real chain at `c879d71` into one relay's `Membership`, without BLS and with warm caches. It applied each operation
+17 times, because it rebuilds the pending state from all that it holds. That took 47 ms per epoch, and now takes 29 to 38 (one and two runs on a busy machine).
+
+| Change | Under the profiler, in 30 epochs |
+|---|---|
+| The pending operations are applied again only if their state has changed | 108 rebuilds before, 75 after |
+| A receipt credits only the members whose masks change, and counts their tasks at once | 0.47 ms per receipt before, 0.17 after |
+| A proof visits only the periods of its group | Not measured alone; the other periods took a tenth of the remaining time |
+
 ## Memory and start-up
 
 Twenty real nodes with churn held 35 MB at epoch 50, 38 at epoch 300 and 39 at epoch 700. With 4,000, a node held 102 MB at epoch 50 and 110 at
