@@ -32,6 +32,7 @@ from loom_mesh.chain.records import (
     Presence,
     Receipt,
     SliceEntry,
+    Tally,
     Topic,
     hash_block,
 )
@@ -82,7 +83,7 @@ class SyntheticChain:
         for period in (period for period in state.credit_periods if period.claim_epoch == epoch):
             key = derive_update_key(secret := hash_values("period", epoch, period.group))
             attestation = self.aggregate_votes(get_period_topic(period), key, period.attesters, period.threshold)
-            tally = ((period.epoch_mask, encode_mask(2 ** len(period.members) - 1)),)
+            tally = Tally(encode_mask(2 ** len(period.members) - 1))
             receipt = Receipt(period.last_epoch, period.group, tally, b"", key, attestation)
             yield replace(
                 receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt))

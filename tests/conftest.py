@@ -31,6 +31,7 @@ from loom_mesh.chain.records import (
     LedgerEntry,
     Receipt,
     SliceEntry,
+    Tally,
     Topic,
     hash_block,
     hash_merge_input,
@@ -165,9 +166,7 @@ class StoredChain:
         message = build_vote_message(self.genesis.run_id, get_period_topic(period), derive_update_key(secret))
         votes = [self.keys[node_id].sign_message(message) for node_id in period.members]
         attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
-        receipt = Receipt(
-            period.last_epoch, period.group, ((period.epoch_mask, bitmap),), b"", derive_update_key(secret), attestation
-        )
+        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", derive_update_key(secret), attestation)
         return replace(receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt)))
 
     def _certify_block(self, manifest, weights_root, body):

@@ -14,6 +14,7 @@ from loom_mesh.chain.records import (
     Receipt,
     RemoveKey,
     Statement,
+    Tally,
     Topic,
     Verdict,
     hash_statement,
@@ -28,9 +29,7 @@ DIGESTS = (bytes(32), bytes(range(32)))
 def create_receipt(chain, period, member_mask, missing_signer_count=0, secret=bytes(32)):
     key, signers = derive_update_key(secret), period.attesters[: period.threshold - missing_signer_count]
     attestation = chain.create_certificate(get_period_topic(period), key, period.attesters, signers).aggregate
-    receipt = Receipt(
-        period.last_epoch, period.group, ((period.epoch_mask, encode_mask(member_mask)),), b"", key, attestation
-    )
+    receipt = Receipt(period.last_epoch, period.group, Tally(encode_mask(member_mask)), b"", key, attestation)
     return replace(receipt, signature=sign_with_update(secret, build_receipt_message(chain.genesis.run_id, receipt)))
 
 

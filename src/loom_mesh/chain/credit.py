@@ -5,12 +5,23 @@ whoever signs under that key has therefore run every task of the period. See jou
 """
 
 import math
+import re
+from collections import defaultdict
 from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import MAX_PERIOD_EPOCHS, Certificate, Kind, Receipt, Topic
+from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask, select_members
+from loom_mesh.chain.records import (
+    MAX_PERIOD_EPOCHS,
+    MAX_TALLY_LENGTH,
+    Certificate,
+    EpochRange,
+    Kind,
+    Receipt,
+    Tally,
+    Topic,
+)
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
@@ -30,9 +41,13 @@ def count_claim_epochs(member_count: int) -> int:
     return math.ceil(member_count / CLAIMS_PER_EPOCH)
 
 
+def count_attempt_epochs(period: CreditPeriod) -> int:
+    return count_claim_epochs(len(period.members)) + RECEIPT_DELAY_EPOCHS
+
+
 def locate_attempt(period: CreditPeriod, epoch: int) -> tuple[int, int]:
     """Return the attempt that `epoch` belongs to, negative before the first, and the offset of `epoch` in it."""
-    return divmod(epoch - period.claim_epoch, count_claim_epochs(len(period.members)) + RECEIPT_DELAY_EPOCHS)
+    return divmod(epoch - period.claim_epoch, count_attempt_epochs(period))
 
 
 def count_period_epochs(assignment: Assignment) -> int:
@@ -40,6 +55,17 @@ def count_period_epochs(assignment: Assignment) -> int:
     era = assignment.era
     epoch_count = math.ceil(max(era.group_count / RECEIPTS_PER_BLOCK, era.candidate_count / CLAIMS_PER_EPOCH))
     return min(epoch_count, MAX_PERIOD_EPOCHS - MAX_OMITTED_EPOCHS)
+
+
+def find_late_attempt(state: ChainState, period: CreditPeriod) -> int:
+    """Return the attempt in which the members that train behind claim their credit, so that one receipt lists them all.
+
+    Their backlog grows with the period, but the receipt must precede its expiry. Without tasks, nobody waits.
+    """
+    if not state.assignments[0].has_task:
+        return 0
+    epoch_count = min(len(period.epochs), count_period_epochs(state.assignments[0]))
+    return min(epoch_count // count_attempt_epochs(period), MAX_ATTEMPT_COUNT - 2)
 
 
 def count_credit_delay_epochs(assignment: Assignment) -> int:
@@ -127,35 +153,70 @@ def build_receipt_message(run_id: bytes, receipt: Receipt) -> bytes:
     return hash_values("receipt", run_id, receipt.last_epoch, receipt.group, receipt.tally)
 
 
-def add_tally(period: CreditPeriod, receipt: Receipt) -> tuple[int, ...]:
-    """Return `period.credited` with the updates that `receipt` lists."""
-    credited = list(period.credited)
-    for epoch_mask, members in receipt.tally:
-        for index in select_members(decode_mask(members), range(len(credited))):
-            credited[index] |= epoch_mask & period.epoch_mask
-    return tuple(credited)
+def create_tally(period: CreditPeriod, epoch_masks: Mapping[int, int]) -> Tally:
+    """`epoch_masks` are by member index. Beyond a limit, the ranges with the fewest updates are omitted."""
+    indices: defaultdict[tuple[int, int], list[int]] = defaultdict(list)  # By start and stop.
+    for index, mask in epoch_masks.items():
+        for match in re.finditer("1+", f"{mask:b}"[::-1]):
+            indices[match.span()].append(index)
+    complete_indices = indices.pop((0, len(period.epochs)), [])
+    ranges = sorted(((*span, *items) for span, items in indices.items()), key=_count_range_updates, reverse=True)
+    ranges = ranges[:MAX_TALLY_LENGTH]
+    while _has_too_many_indices(period, ranges):
+        ranges.pop()
+    return Tally(encode_mask(build_mask(complete_indices)), tuple(ranges))
+
+
+def _count_range_updates(epoch_range: EpochRange) -> int:
+    return (epoch_range[1] - epoch_range[0]) * (len(epoch_range) - 2)
+
+
+def _has_too_many_indices(period: CreditPeriod, ranges: Iterable[EpochRange]) -> bool:
+    return sum(len(item) - 2 for item in ranges) > len(period.members)
+
+
+def count_listed_updates(tally: Tally) -> int:
+    """Rank the tallies of one period without its state. A complete member counts as the longest period."""
+    complete_count = decode_mask(tally.complete_members).bit_count()
+    return MAX_PERIOD_EPOCHS * complete_count + sum(map(_count_range_updates, tally.ranges))
 
 
 def _is_padded(period: CreditPeriod, receipt: Receipt) -> bool:
     """Any member that ran the tasks can sign a receipt, and must not be able to fill a body with it."""
-    listed_mask = 0
-    for _, members in receipt.tally:
-        if not (mask := decode_mask(members)) or mask & listed_mask:
-            return True
-        listed_mask |= mask
+    tally, member_count = receipt.tally, len(period.members)
     signers = receipt.attestation.signers if receipt.attestation else b""
-    return bool(listed_mask >> len(period.members)) or len(signers) > MAX_ATTESTER_COUNT // 8
+    return (
+        len(tally.complete_members) > math.ceil(member_count / 8)
+        or decode_mask(tally.complete_members).bit_length() > member_count
+        or _has_too_many_indices(period, tally.ranges)
+        or not all(start < stop <= len(period.epochs) for start, stop, *_ in tally.ranges)
+        or any(index >= member_count for item in tally.ranges for index in item[2:])
+        or len(signers) > MAX_ATTESTER_COUNT // 8
+    )
+
+
+def add_tally(period: CreditPeriod, receipt: Receipt) -> tuple[int, ...]:
+    """Return `period.credited` with the updates that `receipt` lists. A padded receipt adds none."""
+    if _is_padded(period, receipt):
+        return period.credited
+    credited = list(period.credited)
+    for index in select_members(decode_mask(receipt.tally.complete_members), range(len(credited))):
+        credited[index] = period.epoch_mask
+    for start, stop, *indices in receipt.tally.ranges:
+        for index in indices:
+            credited[index] |= (1 << stop) - (1 << start)
+    return tuple(credited)
+
+
+def find_period(periods: Iterable[CreditPeriod], group: int, last_epoch: int) -> CreditPeriod | None:
+    return next((item for item in periods if (item.group, item.last_epoch) == (group, last_epoch)), None)
 
 
 def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) -> CreditPeriod | None:
     """Return None if `receipt` is invalid or credits nothing new."""
     key, credited = period.key or receipt.key, add_tally(period, receipt)
     message = build_receipt_message(verifier.run_id, receipt)
-    if (
-        credited == period.credited
-        or _is_padded(period, receipt)
-        or not verify_update_signature(key, message, receipt.signature)
-    ):
+    if credited == period.credited or not verify_update_signature(key, message, receipt.signature):
         return None
     is_attested = period.key or (
         receipt.attestation

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import WITNESS_COUNT
 from loom_mesh.chain.audit_cases import JURY_SIZE, is_refuted_by_alarm, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.credit import apply_receipt
+from loom_mesh.chain.credit import apply_receipt, find_period
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.pace import append_declaration
 from loom_mesh.chain.records import (
@@ -43,7 +43,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.chain.result_proofs import add_attested_commitment, remove_proved_tasks
 from loom_mesh.chain.signing import bind_task, build_operation_message
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
 from loom_mesh.chain.task_sizes import apply_lateness
 from loom_mesh.crypto.signatures import FailureCounter, SignatureScheme
@@ -77,6 +77,10 @@ class StateEditor:
         self._verifier = self._registry.verifier
         self._audits = state.audits
         self._operation_counts: Counter[type[Operation]] = Counter()
+
+    @property
+    def credit_periods(self) -> tuple[CreditPeriod, ...]:
+        return self._state.credit_periods
 
     def apply_body(self, operations: Iterable[Operation]) -> None:
         """Invalid operations count towards the limit of their kind too.
@@ -186,9 +190,7 @@ class StateEditor:
 
     def _apply_receipt(self, receipt: Receipt) -> bool:
         periods = self._state.credit_periods
-        period = next(
-            (item for item in periods if (item.group, item.last_epoch) == (receipt.group, receipt.last_epoch)), None
-        )
+        period = find_period(periods, receipt.group, receipt.last_epoch)
         if period is None or period.claim_epoch > self._state.epoch:
             return False
         if (updated := apply_receipt(self._verifier, period, receipt)) is None:

@@ -38,6 +38,9 @@ KeyHash: TypeAlias = Annotated[bytes, Meta(min_length=KEY_HASH_BYTES, max_length
 EpochMask: TypeAlias = Annotated[
     int, Meta(ge=0, lt=2**MAX_PERIOD_EPOCHS)
 ]  # Bit i stands for epoch i of a credit period.
+EpochRange: TypeAlias = Annotated[
+    tuple[Index, ...], Meta(min_length=3, max_length=8 * MAX_BITMAP_BYTES)
+]  # The start and the stop of consecutive epochs, followed by the members that have computed their updates.
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=96, max_length=96)]
 Bitmap: TypeAlias = Annotated[bytes, Meta(max_length=MAX_BITMAP_BYTES)]
 Commitment: TypeAlias = Annotated[
@@ -186,12 +189,19 @@ class Absence(Record, frozen=True, tag=10):
     signature: Signature
 
 
+class Tally(Record, frozen=True):
+    """Members are indices in the period's `members`, and epochs are offsets from its `first_epoch`."""
+
+    complete_members: Bitmap  # They have computed every update.
+    ranges: Annotated[tuple[EpochRange, ...], Meta(max_length=MAX_TALLY_LENGTH)] = ()
+
+
 class Receipt(Record, frozen=True, tag=3):
     """A collector lists the members that proved to it which updates of a credit period they computed."""
 
     last_epoch: Index
     group: Index
-    tally: Annotated[tuple[tuple[EpochMask, Bitmap], ...], Meta(max_length=MAX_TALLY_LENGTH)]
+    tally: Tally
     signature: Ed25519Signature  # Under the period's key.
     key: OptionalDigest = b""  # Only the first receipt of a period needs the key and its attestation.
     attestation: Aggregate | None = None

@@ -31,7 +31,7 @@ from loom_mesh.chain.records import (
     QuorumOperation,
     Receipt,
 )
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
     SHORT_OPERATION_BYTES,
@@ -180,6 +180,10 @@ class OperationGossip:
     def list_operations(self) -> list[Operation]:
         waiting = (operation for _, operation in self._waiting.iterate_operations())
         return [*(item.operation for item in self._forwarded.values()), *waiting]
+
+    def list_pending_periods(self) -> tuple[CreditPeriod, ...]:
+        """Return the credit periods after the named bodies and the forwarded operations."""
+        return self._get_pending().editor.credit_periods
 
     def list_spread_operations(self) -> list[Operation]:
         """Return those that nearly all nodes hold. The urgent ones travel faster, and in a small mesh never wait."""

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, can_count_misses, find_cancelled_misses
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
-from loom_mesh.chain.credit import count_period_epochs
+from loom_mesh.chain.credit import add_tally, count_listed_updates, count_period_epochs, find_period
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Absence,
@@ -40,6 +40,7 @@ MAX_SENDER_COUNT = 1024
 RETAINED_EPOCH_COUNT = 2  # An operation is dropped once more blocks have followed its arrival.
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
+MIN_RECEIPT_MEMBER_COUNT = 2  # A further receipt of a period waits unless it adds as many updates as these compute.
 ARRAY_HEADER_BYTES = 5
 SHORT_OPERATION_BYTES = 128
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
@@ -116,7 +117,7 @@ def measure_coverage(operation: Operation) -> int:
     if isinstance(operation, Presence):
         return operation.epoch  # It covers the heartbeats up to this one.
     if isinstance(operation, Receipt):
-        return sum(mask.bit_count() * decode_mask(members).bit_count() for mask, members in operation.tally)
+        return count_listed_updates(operation.tally)
     return decode_mask(operation.aggregate.signers).bit_count() if isinstance(operation, Attendance | Departure) else 0
 
 
@@ -145,10 +146,20 @@ def _get_order(state: ChainState, operation: Operation) -> int:
     return operation.last_epoch if isinstance(operation, Receipt) else -1
 
 
+def _is_minor_receipt(state: ChainState, operation: Operation) -> bool:
+    """A member can sign many of these, so they count as further versions. A larger one replaces several proofs."""
+    if not isinstance(operation, Receipt):
+        return False
+    period = find_period(state.credit_periods, operation.group, operation.last_epoch)
+    if period is None or not period.key:
+        return False
+    added_count = sum(map(int.bit_count, add_tally(period, operation))) - sum(map(int.bit_count, period.credited))
+    return added_count < MIN_RECEIPT_MEMBER_COUNT * len(period.epochs)
+
+
 def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> list[AnyOperation]:
     """The fullest version of each subject precedes all further versions, and redundant presences come last."""
-    # A receipt for a period that the chain has already credited counts as a further version.
-    version_counts = Counter[object]((item.last_epoch, item.group) for item in state.credit_periods if item.key)
+    version_counts = Counter[object]()
     ranks: dict[AnyOperation, tuple[bool, int, int, int]] = {}
     endangered = heapq.nlargest(
         MAX_URGENT_PRESENCE_COUNT,
@@ -156,7 +167,7 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
         key=state.missed_heartbeats.__getitem__,
     )
     for operation in sorted(operations, key=measure_coverage, reverse=True):
-        version_counts[subject := get_subject(operation)] += 1
+        version_counts[subject := get_subject(operation)] += 1 + _is_minor_receipt(state, operation)
         if isinstance(operation, Attendance) and not can_count_misses(state, operation):
             version_counts[subject] = 1  # The fullest version may be the one that omits the same nodes each time.
         kind_rank, order = _KIND_RANKS.get(type(operation), _DEFAULT_RANK), _get_order(state, operation)

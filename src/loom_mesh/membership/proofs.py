@@ -1,6 +1,6 @@
 """Proves this node's results to the chain itself, if receipts have failed or the node cannot wait for them."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 
 from loom_mesh.chain.credit import PROOF_ATTEMPT, hash_period_results, list_creditable_epochs, locate_attempt
 from loom_mesh.chain.open_credit import (
@@ -81,13 +81,18 @@ def _needs_proof(local: LocalState, period: CreditPeriod) -> bool:
     )
 
 
-def iterate_due_proofs(local: LocalState, results: Mapping[int, TaskResult], is_leaving: bool) -> Iterator[LateProof]:
+def iterate_due_proofs(
+    local: LocalState,
+    results: Mapping[int, TaskResult],
+    is_leaving: bool,
+    deferred_periods: Container[CreditPeriod] = (),
+) -> Iterator[LateProof]:
     """Yield one proof for each row of the current run that can prove an overdue result."""
     state, key_hash = local.state, hash_public_key(local.key.public_key)
     due_groups = {
         epoch: period.group
         for epoch, period in _list_uncredited_results(local, results).items()
-        if is_leaving or _needs_proof(local, period)
+        if is_leaving or (_needs_proof(local, period) and period not in deferred_periods)
     }
     for row in state.open_tasks:
         if row.run_prefix == CURRENT_RUN and (key_hash in row.owners or row.group in due_groups.values()):

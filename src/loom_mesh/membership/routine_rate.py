@@ -45,7 +45,6 @@ class RoutineRate:
     def __init__(self, body_bytes: int) -> None:
         self._body_bytes = body_bytes
         self._sender_count = self._max_sender_count = body_bytes / BODY_BYTES_PER_SENDER
-        self.is_congested = False
 
     def get_probability(self, registry_size: int) -> float:
         return min(1, self._sender_count / registry_size)
@@ -53,7 +52,7 @@ class RoutineRate:
     def record_epoch(self, routine_bytes: int, total_bytes: int, registry_size: int) -> None:
         """The bytes are those that this node has forwarded in one epoch."""
         factor = min(MAX_GROWTH, TARGET_SHARE * self._body_bytes / routine_bytes) if routine_bytes else MAX_GROWTH
-        self.is_congested = total_bytes >= CONGESTION_SHARE * self._body_bytes
-        factor = min(factor, CONGESTION_FACTOR) if routine_bytes and self.is_congested else factor
+        is_congested = total_bytes >= CONGESTION_SHARE * self._body_bytes
+        factor = min(factor, CONGESTION_FACTOR) if routine_bytes and is_congested else factor
         count = factor * min(self._sender_count, registry_size)
         self._sender_count = max(MIN_SENDER_COUNT, min(self._max_sender_count, count))
