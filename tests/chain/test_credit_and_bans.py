@@ -1,9 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain import credit
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.credit import build_receipt_message, get_period_topic
+from loom_mesh.chain.credit import build_receipt_message, create_tally, get_period_topic
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import (
     Equivocation,
@@ -21,6 +22,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
+from loom_mesh.membership.pool import sort_by_priority
 from tests.chain.test_successor import steer_chain
 
 DIGESTS = (bytes(32), bytes(range(32)))
@@ -87,6 +89,52 @@ def test_receipt_needs_the_secret_that_its_group_attested(chain):
     assert sum(chain.append_block(receipt).credits) == 1
     assert not chain.is_accepted(other)
     assert chain.is_accepted(replace(create_receipt(chain, period, 0b10), key=b"", attestation=None))
+
+
+def sign_tally(chain, period, tally):
+    receipt = replace(create_receipt(chain, period, 0), tally=tally)
+    return replace(receipt, signature=sign_with_update(bytes(32), build_receipt_message(chain.genesis.run_id, receipt)))
+
+
+@pytest.fixture
+def long_period(chain, monkeypatch):
+    monkeypatch.setattr(credit, "count_period_epochs", lambda assignment: 7)
+    for _ in range(7):
+        chain.append_block()
+    return chain.state.credit_periods[0]
+
+
+def test_tally_credits_exactly_the_listed_updates_of_partial_members(chain, long_period):
+    period = long_period
+    masks = {0: 0b1111111, 1: 0b0000011, 2: 0b1100011, 3: 0b0010000}
+    receipt = sign_tally(chain, period, create_tally(period, masks))
+    assert receipt.tally.ranges == ((0, 2, 1, 2), (5, 7, 2), (4, 5, 3))
+    state = chain.append_block(receipt, receipt)
+    assert state.credit_periods[0].credited[:4] == tuple(masks.values())
+    assert [state.credits[node_id] for node_id in period.members[:4]] == [7, 2, 4, 1] and sum(state.credits) == 14
+
+
+def test_tally_of_fragmented_results_lists_a_valid_part_of_them(chain, long_period):
+    period = long_period
+    tally = create_tally(period, dict.fromkeys(range(len(period.members)), 0b1011101))
+    assert set(chain.append_block(sign_tally(chain, period, tally)).credit_periods[0].credited) == {0b0011100}
+
+
+def test_padded_tally_is_refused(chain, long_period):
+    period = long_period
+    member_count = len(period.members)
+    ranges = [(0, 8, 0), (3, 3, 0), (4, 2, 0), (0, 2**30, 0), (0, 1, member_count), (0, 1, *[0] * (member_count + 1))]
+    tallies = [Tally(b"\1", (item,)) for item in ranges] + [Tally(bytes(100), ((0, 1, 0),))]
+    assert not any(chain.is_accepted(sign_tally(chain, period, tally)) for tally in tallies)
+    assert chain.is_accepted(sign_tally(chain, period, Tally(b"\1", ((0, 1, 1),))))
+
+
+def test_receipt_for_several_late_members_precedes_joins_but_one_for_a_single_member_does_not(chain):
+    periods = chain.append_block().credit_periods[:2]
+    state = chain.append_block(*(create_receipt(chain, period, 0b1) for period in periods))
+    single, several = (create_receipt(chain, *item) for item in zip(periods, (0b11, 0b111), strict=True))
+    join = chain.create_join("newcomer")
+    assert sort_by_priority(state, [single, join, several]) == [several, join, single]
 
 
 def test_omitted_update_earns_credit_once_a_later_one_is_merged(chain):

@@ -1,0 +1,91 @@
+"""In long periods, the members that train behind share one receipt, and the others do not wait for it."""
+
+import pytest
+
+from loom_mesh.chain import credit
+from loom_mesh.chain.credit_status import iterate_credited_updates
+from loom_mesh.chain.records import LateProof, Receipt
+from loom_mesh.membership import pool
+from loom_mesh.membership.claims import ClaimCollector, list_collectors
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
+from loom_mesh.testbed.simulator.simulation import Simulation
+
+PERIOD_EPOCHS = 16  # The only group's first period ends with this epoch.
+NODE_COUNT = 10
+ATTEMPT_EPOCHS = 2 + credit.RECEIPT_DELAY_EPOCHS
+
+
+@pytest.fixture
+def simulation(monkeypatch):
+    for module in credit, pool:
+        monkeypatch.setattr(module, "count_period_epochs", lambda assignment: PERIOD_EPOCHS)
+    monkeypatch.setattr(credit, "CLAIMS_PER_EPOCH", NODE_COUNT // 2)
+    mesh_settings = {"group_count": 1, "era_epochs": 256}
+    return Simulation(create_small_config(mesh_settings, node_count=NODE_COUNT, training_seconds=10))
+
+
+def list_operations(simulation, kind):
+    return [item for block in simulation.monitor.chain.values() for item in block.entry.body if isinstance(item, kind)]
+
+
+def list_receipts(simulation):
+    return [item for item in list_operations(simulation, Receipt) if item.last_epoch == PERIOD_EPOCHS]
+
+
+def find_credit_delays(simulation):
+    """Return the epochs from the end of the first period to its complete credit, by node."""
+    delays = {}
+    for epoch, block in sorted(simulation.monitor.chain.items()):
+        updates = set(iterate_credited_updates(block.state))
+        for node_id in range(NODE_COUNT):
+            if all((task, node_id) in updates for task in range(1, PERIOD_EPOCHS + 1)):
+                delays.setdefault(node_id, epoch - PERIOD_EPOCHS)
+    return delays
+
+
+def drop_claims(simulation, monkeypatch, max_count):
+    """Each collector of the first attempt loses the first `max_count` claims of one member. Return its id."""
+    assert simulation.run_to_epoch(PERIOD_EPOCHS)
+    state = simulation.monitor.latest_state
+    (period,) = state.credit_periods
+    collectors, add_claim = list_collectors(state, period, 0), ClaimCollector.add_claim
+    member = next(node_id for node_id in period.members[1::2] if node_id not in collectors)
+    remaining_counts = dict.fromkeys(collectors, max_count)
+
+    def add_other_claim(collector, local, sender, claim):
+        if sender == member and remaining_counts.get(local.node_id):
+            remaining_counts[local.node_id] -= 1
+        else:
+            add_claim(collector, local, sender, claim)
+
+    monkeypatch.setattr(ClaimCollector, "add_claim", add_other_claim)
+    return member
+
+
+def test_members_with_different_backlogs_share_one_further_receipt(simulation):
+    assert simulation.run_to_epoch(6)
+    late_hosts = simulation.hosts[-3:]
+    for host, factor in zip(late_hosts, (3, 5, 8), strict=True):
+        host.job_duration_factor = factor
+    assert simulation.run_to_epoch(PERIOD_EPOCHS + 2)
+    for host in late_hosts:
+        host.job_duration_factor = 1
+    assert simulation.run_to_epoch(PERIOD_EPOCHS + credit.MAX_ATTEMPT_COUNT * ATTEMPT_EPOCHS)
+    delays = find_credit_delays(simulation)
+    assert len(delays) == NODE_COUNT and len(list_receipts(simulation)) == 2
+    assert {node_id for node_id, delay in delays.items() if delay > ATTEMPT_EPOCHS} == {
+        host.index for host in late_hosts
+    }
+    assert not list_operations(simulation, LateProof)
+
+
+def test_one_lost_claim_costs_no_further_receipt(simulation, monkeypatch):
+    drop_claims(simulation, monkeypatch, max_count=1)
+    assert simulation.run_to_epoch(PERIOD_EPOCHS + ATTEMPT_EPOCHS)
+    assert len(find_credit_delays(simulation)) == NODE_COUNT and len(list_receipts(simulation)) == 1
+
+
+def test_member_that_keeps_pace_and_is_omitted_does_not_wait_for_the_late_attempt(simulation, monkeypatch):
+    member = drop_claims(simulation, monkeypatch, max_count=1000)
+    assert simulation.run_to_epoch(PERIOD_EPOCHS + 2 * ATTEMPT_EPOCHS)
+    assert ATTEMPT_EPOCHS < find_credit_delays(simulation)[member] <= 2 * ATTEMPT_EPOCHS
