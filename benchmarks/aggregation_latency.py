@@ -37,6 +37,7 @@ DATAGRAM_BYTES, BULK_UTILIZATION = 1280, 0.4
 HOSTILE_SHARE, PUBLIC_SHARE, SYMMETRIC_SHARE = 0.1, 0.18, 0.144
 LATE_SHARE = 0.08  # These voters need a repair of the broadcast or of the delta.
 REPAIR_SECONDS = 2.0
+LATE_NEWCOMER_SHARE, NEWCOMER_SECONDS = 0.4, 8.0  # They have no scheduled parents for the delta.
 CERTIFICATE_SPREAD_SECONDS = 4.0  # The broadcast of the certificate ends the topic at each node within this time.
 TIMEOUT_SECONDS = 120
 
@@ -140,6 +141,8 @@ class VotePhase:
         for node in set(self.nodes) - self.silent_nodes:
             delay = max(0, self.random.gauss(3 * sigma, sigma))
             delay += (self.random.random() < LATE_SHARE) * REPAIR_SECONDS * (1 + self.random.expovariate(1))
+            if node >= (1 - self.options.newcomer_share) * len(self.nodes):
+                delay += (self.random.random() < LATE_NEWCOMER_SHARE) * self.random.expovariate(1 / NEWCOMER_SECONDS)
             vote_times.append(delay)
             self.schedule_event(node, delay, self.aggregations[node].cast_vote, bytes(32))
         while self.clock.time() < min(TIMEOUT_SECONDS, self.certificate_time + 2 * CERTIFICATE_SPREAD_SECONDS):
@@ -159,6 +162,7 @@ def parse_options(arguments=None):
     parser.add_argument("--seed-count", type=int, default=5)
     parser.add_argument("--vote-sigma-seconds", type=float, default=1.0, help="of the times at which nodes vote")
     parser.add_argument("--stopped-share", type=float, default=0.02)
+    parser.add_argument("--newcomer-share", type=float, default=0.0, help="the highest node ids, which vote later")
     parser.add_argument("--silent-share", type=float, default=1 / 3, help="of the hostile nodes, which are public")
     parser.add_argument("--hop-seconds", type=float, default=0.6, help="as the nodes have measured it")
     parser.add_argument("--spread-seconds", type=float, default=0.0, help="likewise; 0 stands for a commit phase")

@@ -160,7 +160,8 @@ def test_valid_contributions_of_one_sender_cost_few_verifications(create_mesh):
         )
     assert mesh.verification_count == MAX_DIGESTS_PER_SENDER
     for count in range(1, 33):
-        aggregate = Aggregate(encode_mask(build_mask(node - voter for node in cell.voters[:count])), VALID_SIGNATURE)
+        mask = build_mask(mesh.vote_tree.indices[node] - cell.span.start for node in cell.voters[:count])
+        aggregate = Aggregate(encode_mask(mask), VALID_SIGNATURE)
         mesh.deliver_contribution(sender, root, Contribution(TOPIC, bytes(32), 1, cell.index, aggregate))
     assert mesh.verification_count == MAX_DIGESTS_PER_SENDER + MAX_VERIFICATION_COUNT
 
@@ -274,6 +275,14 @@ def test_certificate_waits_for_no_timer_although_the_cells_fill_unevenly(create_
     mesh = create_mesh(1000)
     mesh.cast_votes(random.Random(0).sample(mesh.nodes, 750), 0.3, spread_seconds=0.1)
     assert mesh.certificates
+
+
+def test_certificate_waits_for_no_timer_although_the_newest_nodes_are_late(create_mesh):
+    mesh = create_mesh(1000)
+    voters = random.Random(0).sample(range(750), 670) + random.Random(0).sample(range(750, 1000), 80)
+    mesh.cast_votes(voters, 0.3, spread_seconds=0.1)
+    assert mesh.certificates
+    assert not decode_mask(mesh.certificates[0].aggregate.signers) & ~build_mask(voters)
 
 
 def test_aggregators_that_sign_nothing_are_bypassed_after_a_late_commit(create_mesh):

@@ -1,9 +1,11 @@
 """The long-lived tree along which votes and heartbeats are aggregated. Every node derives it from the chain.
 
 As in Handel, aggregates of different ranges are disjoint, so they can be added whoever built them. A range is an
-aligned block of node ids, so a change of the registry affects only the ranges that contain it. Its aggregators are its
-own members with the lowest keys that have no other role. They form two sets, which alternate by topic. That halves the
-load of failed views on each, and makes each set the standby of the other.
+aligned block of hashed node ids, so a change of the registry affects only the ranges that contain it. All ranges thus
+have the same share of newcomers, which vote later, and reach their milestones together.
+
+A range's aggregators are its own members with the lowest keys that have no other role. They form two sets, which
+alternate by topic. That halves the load of failed views on each, and makes each set the standby of the other.
 """
 
 import bisect
@@ -11,11 +13,12 @@ import functools
 import itertools
 from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import numpy as np
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
-from loom_mesh.chain.bitmaps import select_members
+from loom_mesh.chain.bitmaps import build_mask, select_members
 from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.chain.pace import get_pace_seconds
 from loom_mesh.chain.profile_table import Flags, IntegerArray
@@ -42,9 +45,12 @@ MAX_MILESTONE_COUNT = 6  # The reports of a range in view 0, from all aggregator
 MAX_RECEIVED_MILESTONE_COUNT = 32  # From all children of a range.
 MAX_DISPENSABLE_SHARE = 0.1  # Of the committee.
 
+_ID_MULTIPLIER, _HASH_BITS = 0x9E3779B1, 32  # Fibonacci hashing spreads any run of ids evenly.
 _KEY_BITS, _ID_BITS = 31, 20
 _FASTEST_RANK, _PUBLIC_RANK, _SLOW_RANK, _ROLE_RANK = (1 << _KEY_BITS + _ID_BITS + bit for bit in range(4))
 _ABSENT_RANK = 1 << 62
+
+Ids = TypeVar("Ids", int, IntegerArray)
 
 
 @dataclass(eq=False)
@@ -53,7 +59,7 @@ class VoteRange:
 
     level: int
     index: int  # Within its level.
-    span: range  # Of committee indices. Bit 0 of its masks stands for the first.
+    span: range  # Of indices into `VoteTree.voters`. Bit 0 of its masks stands for the first.
     voters: Sequence[int]  # Node ids. Voters that cannot punch holes have cells of their own within a span.
     voter_mask: int
     expected_count: int  # The voters that are not known to be absent.
@@ -128,11 +134,15 @@ def _pack_mask(flags: Flags) -> int:
     return int.from_bytes(np.packbits(flags, bitorder="little").tobytes(), "little")
 
 
+def _hash_ids(ids: Ids) -> Ids:
+    return ids * _ID_MULTIPLIER % (1 << _HASH_BITS)
+
+
 def _split_nodes(nodes: Sequence[int], max_count: int) -> Iterator[Sequence[int]]:
-    """Cut the ascending `nodes` into the largest aligned blocks of ids that hold at most `max_count` of them."""
+    """Cut `nodes`, whose hashes ascend, into the largest aligned blocks of hashes with at most `max_count` of them."""
     if len(nodes) > max_count:
-        shift = (nodes[0] ^ nodes[-1]).bit_length() - 1
-        middle = bisect.bisect_left(nodes, nodes[-1] >> shift << shift)
+        shift = (_hash_ids(nodes[0]) ^ _hash_ids(nodes[-1])).bit_length() - 1
+        middle = bisect.bisect_left(nodes, _hash_ids(nodes[-1]) >> shift << shift, key=_hash_ids)
         yield from _split_nodes(nodes[:middle], max_count)
         yield from _split_nodes(nodes[middle:], max_count)
     elif nodes:
@@ -147,16 +157,18 @@ class VoteTree:
     def __init__(self, state: ChainState, committee: Sequence[int], planned_bytes_per_second: float) -> None:
         """`committee` is the registry of `state` or of a recent block. Only registered nodes aggregate."""
         self.committee, self.is_flat = committee, len(committee) <= MAX_FLAT_SIZE
-        self.indices, ids = dict(zip(committee, itertools.count())), create_id_array(committee)
+        self._committee_indices = np.argsort(_hash_ids(ids := create_id_array(committee)))
+        self.voters: list[int] = (ids := ids[self._committee_indices]).tolist()  # In the order of the ranges.
+        self.indices = dict(zip(self.voters, itertools.count()))
         is_punchable = _mark_punchable_nodes(state)
-        self._punchable_mask = _pack_mask(is_punchable[ids])  # Both masks are over the committee.
+        self._punchable_mask = _pack_mask(is_punchable[ids])  # Both masks are over `voters`.
         self._expected_mask = _pack_mask(~_mark_absent_nodes(state, UNEXPECTED_MISS_COUNT)[ids])
         root_level = 1
         while not self.is_flat and _get_max_size(root_level) < len(committee):
             root_level += 1
         self.levels: list[list[VoteRange]] = [[] for _ in range(root_level + 1)]
         self.cells: dict[int, VoteRange] = {}  # By voter.
-        self.root = self._add_range(root_level, committee, (1 << len(committee)) - 1, None)
+        self.root = self._add_range(root_level, self.voters, (1 << len(committee)) - 1, None)
         self.has_few_candidates = 2 * self._punchable_mask.bit_count() < len(committee)  # A third can be hostile.
         self.is_degraded = self.root.expected_count < DEGRADED_EXPECTED_SHARE * len(committee)
         if not self.is_flat:
@@ -172,6 +184,10 @@ class VoteTree:
                 for node in item.list_set(set_index):
                     roles.setdefault(node, []).append(role)
         return roles
+
+    def convert_root_mask(self, mask: int) -> int:
+        """Return the same signers as a mask over the committee, as a certificate has it."""
+        return build_mask(select_members(mask, self._committee_indices.tolist()))
 
     def is_dispensable(self, vote_range: VoteRange) -> bool:
         """Return whether a quorum probably needs no vote of `vote_range`."""
@@ -200,7 +216,7 @@ class VoteTree:
         return outbound_bytes, inbound_bytes
 
     def _add_range(self, level: int, voters: Sequence[int], class_mask: int, parent: VoteRange | None) -> VoteRange:
-        """`voters` are consecutive among the committee members that `class_mask` selects."""
+        """`voters` are consecutive among those of the tree that `class_mask` selects."""
         span = range(self.indices[voters[0]], self.indices[voters[-1]] + 1)
         mask = class_mask >> span.start & (1 << len(span)) - 1
         expected_count = (self._expected_mask >> span.start & mask).bit_count()

@@ -3,6 +3,7 @@
 Signatures are only pushed upwards. `report_schedule` decides when a range reports.
 """
 
+import bisect
 import functools
 import itertools
 import math
@@ -102,7 +103,7 @@ class Aggregation:
         node_id = self._local.node_id
         if self._timers.is_closed or self.has_voted or node_id not in self._vote_tree.indices:
             return
-        index, signature = self._vote_tree.indices[node_id], self._local.sign_vote(self._topic, digest)
+        index, signature = bisect.bisect_left(self._committee, node_id), self._local.sign_vote(self._topic, digest)
         vote, cell = (
             Contribution(self._topic, digest, 0, index, Aggregate(b"\1", signature)),
             self._vote_tree.cells[node_id],
@@ -170,7 +171,7 @@ class Aggregation:
     def build_root_aggregate(self, digest: bytes) -> Aggregate | None:
         """Return all signatures on `digest`, if this node aggregates the whole committee."""
         pool = self._pools.get(self._vote_tree.root, {}).get(digest)
-        return self._combine_pool(pool) if pool else None
+        return self._combine_pool(self._vote_tree.root, pool) if pool else None
 
     # As a parent
 
@@ -180,13 +181,14 @@ class Aggregation:
         if own_id not in self.tree.list_candidates(parent) and own_id not in self._routes.list_substitutes():
             return 0
         if contribution.level == 0:
-            return 1 << index - parent.span.start if mask == 1 and sender == self._committee[index] else 0
+            is_valid = mask == 1 and sender == self._committee[index]
+            return 1 << self._vote_tree.indices[sender] - parent.span.start if is_valid else 0
         child = self._vote_tree.levels[contribution.level][index]
         is_valid = (sender == own_id or sender in self.tree.list_candidates(child)) and not mask & ~child.voter_mask
         return mask << child.span.start - parent.span.start if is_valid else 0
 
     def _list_signers(self, vote_range: VoteRange, mask: int) -> list[int]:
-        return select_members(mask, self._committee[vote_range.span.start : vote_range.span.stop])
+        return sorted(select_members(mask, self._vote_tree.voters[vote_range.span.start : vote_range.span.stop]))
 
     def _schedule_acknowledgement(self, source: tuple[int, int, int]) -> None:
         """Each reply costs less than a third of the retry and the reply that it prevents."""
@@ -211,9 +213,10 @@ class Aggregation:
             self._acknowledged_children[sender] = None
             self._outbox.send_message([sender], reply, TrafficAccount.CONSENSUS)
 
-    def _combine_pool(self, pool: _Pool) -> Aggregate:
+    def _combine_pool(self, vote_range: VoteRange, pool: _Pool) -> Aggregate:
         masks, signatures = zip(*pool.children.values(), strict=True)
-        return Aggregate(encode_mask(sum(masks)), self._local.key.scheme.combine_signatures(signatures))
+        mask = sum(masks) if vote_range.parent else self._vote_tree.convert_root_mask(sum(masks))
+        return Aggregate(encode_mask(mask), self._local.key.scheme.combine_signatures(signatures))
 
     def _handle_improvement(self, vote_range: VoteRange, digest: bytes) -> None:
         pool = self._pools[vote_range][digest]
@@ -229,7 +232,7 @@ class Aggregation:
         elif self._on_certificate and pool.signer_count >= self._threshold:
             self._is_complete = True
             self.close()
-            self._on_certificate(Certificate(self._topic, digest, self._combine_pool(pool)))
+            self._on_certificate(Certificate(self._topic, digest, self._combine_pool(vote_range, pool)))
 
     # As a child
 
@@ -254,8 +257,8 @@ class Aggregation:
 
     def _build_report(self, vote_range: VoteRange) -> tuple[Contribution, int]:
         digest, pool = self._select_pool(vote_range)
-        report = Contribution(self._topic, digest, vote_range.level, vote_range.index, self._combine_pool(pool))
-        return report, pool.signer_count
+        aggregate = self._combine_pool(vote_range, pool)
+        return Contribution(self._topic, digest, vote_range.level, vote_range.index, aggregate), pool.signer_count
 
     def _report_range(self, vote_range: VoteRange) -> None:
         (_, pool), schedule = self._select_pool(vote_range), self._get_schedule(vote_range)
