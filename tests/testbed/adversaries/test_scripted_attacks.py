@@ -56,7 +56,7 @@ def test_votes_of_keys_that_cancel_get_no_honest_aggregator_ignored(monkeypatch,
 
     def create_opposite_key(simulation, name):
         key = create_key(simulation, name)
-        if scalar := {"node0": 5, "node1": GROUP_ORDER - 5}.get(name):
+        if scalar := {"node0": 5, "node2": GROUP_ORDER - 5}.get(name):
             key._signing_secret = (scalar - 1).to_bytes(32)
             key.public_key = BLS.derive_public_key(key._signing_secret)
         return key
@@ -68,7 +68,7 @@ def test_votes_of_keys_that_cancel_get_no_honest_aggregator_ignored(monkeypatch,
     monkeypatch.setattr(Simulation, "_create_key", create_opposite_key)
     monkeypatch.setattr(BLS, "verify_signature", record_verification)
     config = create_small_config(node_count=MAX_FLAT_SIZE + 1, real_signatures=True, training_seconds=600)
-    start_attack(simulation := Simulation(config), VoteForUnusedTopic, (0, 1))
+    start_attack(simulation := Simulation(config), VoteForUnusedTopic, (0, 2))  # They share a cell.
     assert simulation.run_until(lambda: 2 in signer_counts, 100)
     simulation.advance_time(5)
     assert not any(host.process.core.router.ignored_keys for host in simulation.hosts)
