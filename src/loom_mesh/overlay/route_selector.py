@@ -8,8 +8,8 @@ from collections.abc import Callable, Sequence
 from loom_mesh.chain.bitmaps import has_member
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, VoteRange, VoteTree
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum
+from loom_mesh.chain.vote_tree import CELL_COPY_COUNT, SET_COUNT, VoteRange, VoteTree
 from loom_mesh.overlay.aggregation_tree import AggregationTree
 from loom_mesh.overlay.contribution_sender import USUAL_AGGREGATOR_COUNT, Route, extend_route
 
@@ -80,7 +80,9 @@ class RouteSelector:
         if miss_count := statistics.median_low(self.state.missed_heartbeats.get(node, 0) for node in signers):
             self._miss_epochs[parent.level] = self.state.epoch
         age = self.state.epoch - self.state.attendance_epoch - max(0, tree.root.level - 2)  # Deep trees take longer.
-        return max(miss_count, (age > LATE_ATTENDANCE_EPOCHS) + (age > MAX_ATTENDANCE_AGE_EPOCHS and not parent.parent))
+        max_age = MAX_ATTENDANCE_AGE_EPOCHS + SET_COUNT * (tree.root.level - parent.level)  # The roots go first.
+        blocks_quorum = len(tree.committee) - len(parent.voters) < compute_quorum(len(tree.committee))
+        return max(miss_count, (age > LATE_ATTENDANCE_EPOCHS) + (age > max_age and blocks_quorum))
 
     def _select_relay_route(self, tree: AggregationTree, parent: VoteRange) -> Route:
         candidates, view = tree.list_candidates(parent), tree.topic.index
