@@ -101,7 +101,7 @@ class Aggregation:
 
     def cast_vote(self, digest: bytes) -> None:
         node_id = self._local.node_id
-        if self._timers.is_closed or self.has_voted or node_id not in self._vote_tree.indices:
+        if self._timers.is_closed or self.has_voted or node_id is None or node_id not in self._vote_tree.indices:
             return
         index, signature = bisect.bisect_left(self._committee, node_id), self._local.sign_vote(self._topic, digest)
         vote, cell = (
