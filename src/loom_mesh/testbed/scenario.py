@@ -154,6 +154,7 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     target_losses: tuple[float, ...] = (0.76, 0.574, 0.512)  # What AdamW reaches after 1M, 4M and 16M tokens.
     # Real processes steer `final_epoch` to the first validated epoch with the lowest of those losses. It is off because
     # it makes the length of a run vary; turn it on to save the remaining epochs. See journal/final-checks.md.
+    # Such a run also stops once only audits are pending, which saves up to an era. See journal/end-of-run.md.
     ends_at_target_loss: bool = False
     validation_sequence_count: Annotated[int, Meta(gt=0, le=2**16)] = VALIDATION_SEQUENCE_COUNT
     validation_interval_epochs: PositiveInt = 1  # The other epochs have no loss in the report.

@@ -302,6 +302,20 @@ def test_run_that_ends_at_its_target_loss_keeps_p6_only_with_that_loss(scenario_
 
 
 @pytest.mark.slow
+def test_run_that_ends_at_its_target_loss_does_not_wait_for_its_last_audits(scenario_path, tmp_path):
+    changes = {"duration_epochs": 1000, "target_losses": (4.9,), "validation_interval_epochs": 2}
+    mesh, faults = (
+        replace(read_scenario(scenario_path).mesh, audit_fraction=1.0),
+        (Fault("stall_audits", at_epoch=0, share=1.0),),
+    )
+    report = build_report(
+        record_history(scenario_path, tmp_path, ends_at_target_loss=True, mesh=mesh, faults=faults, **changes)
+    )
+    assert list_failures(report) == [] and report["pending_audit_count"] > 0 == report["dropped_audit_count"]
+    assert report["finalized_epoch_count"] < report["last_merged_epoch"] + 20
+
+
+@pytest.mark.slow
 def test_nodes_with_a_quorum_of_half_break_p2_and_p6(scenario_path, tmp_path, monkeypatch):
     monkeypatch.setattr(thresholds.compute_quorum, "__code__", (lambda node_count: node_count // 2).__code__)
 

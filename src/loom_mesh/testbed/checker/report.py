@@ -259,6 +259,7 @@ def _summarize_credit(history: History, chain: RecordedChain) -> Report:
         "in_time_credited_share": _compute_ratio(len(in_time & credited), len(in_time)),
         "hostile_credit_count": sum(name in history.hostile_nodes for name, _ in credited),
         "max_audit_backlog": max(len(earlier.audits.pending) for earlier in chain.states),
+        "pending_audit_count": len(state.audits.pending),
         "passed_audit_count": state.audits.passed_count,
         "dropped_audit_count": state.audits.dropped_count,
         "audit_alarm_count": len(state.audits.alarms),

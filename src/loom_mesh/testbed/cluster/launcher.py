@@ -30,7 +30,7 @@ from loom_mesh.testbed.cluster.node_image import NodeImage
 from loom_mesh.testbed.cluster.observer import Observer
 from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.cluster.supervisor import Node, Supervisor
-from loom_mesh.testbed.cluster.target_loss import request_end_of_training
+from loom_mesh.testbed.cluster.target_loss import awaits_only_audits, request_end_of_training
 from loom_mesh.testbed.emulation.network import EmulatedNetwork
 from loom_mesh.testbed.emulation.tunnel import Phase
 from loom_mesh.testbed.scenario import Scenario
@@ -113,7 +113,7 @@ class Launcher:
         self._restore_state(earlier_observations, faults)
         faults.apply_conditions()
         self._run_mesh(faults)
-        if self._options.is_stop_requested() or any(machine.is_stopped for machine in self._progress.machines):
+        if self._is_stop_due() or any(machine.is_stopped for machine in self._progress.machines):
             self._stop_early()
         faults.end_faults(math.inf)
         return self._check_run()
@@ -182,7 +182,7 @@ class Launcher:
 
     def _run_mesh(self, faults: FaultInjector) -> None:
         epoch, progress_time = 0, time.monotonic()
-        while self._progress.phase == Phase.RUNNING and not self._options.is_stop_requested():
+        while self._progress.phase == Phase.RUNNING and not self._is_stop_due():
             if self.observer.state.is_finished:
                 return
             faults.inject_faults(self._history.get_time(), epoch)
@@ -195,6 +195,10 @@ class Launcher:
                 self._log_statuses("finalization has stalled", self.supervisor.list_honest_nodes())
                 return
 
+    def _is_stop_due(self) -> bool:
+        can_skip_audits = self._scenario.ends_at_target_loss and awaits_only_audits(self.observer.state)
+        return can_skip_audits or self._options.is_stop_requested()
+
     def _stop_early(self) -> None:
         """The run ends with the latest epoch that a node of any machine has reported until now."""
         progress = self._progress
@@ -204,7 +208,8 @@ class Launcher:
         self._wait_until(lambda: progress.has_all_reached(Phase.SETTLING), self._stall_timeout_seconds / 4)
         for node in self.supervisor.nodes.values():
             node.finalized_epoch = progress.epoch  # The observer then asks them for the remaining entries.
-        self.log.log_event(f"stopping on request after block {progress.epoch}")
+        reason = "before the last audits" if awaits_only_audits(self.observer.state) else "on request"
+        self.log.log_event(f"stopping {reason} after block {progress.epoch}")
 
     def _log_statuses(self, heading: str, nodes: list[Node]) -> None:
         for status in filter(None, map(self.observer.fetch_status, nodes[:LOGGED_STATUS_COUNT])):
