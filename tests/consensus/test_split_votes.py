@@ -3,7 +3,9 @@
 import functools
 
 import pytest
+from msgspec.structs import replace
 
+from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -66,6 +68,29 @@ def test_leader_of_an_epoch_without_any_part_awaits_no_merge(simulation, monkeyp
     events = [item for item in simulation.monitor.records.events if item.fields.get("epoch") == EPOCH]
     times = {item.name: item.time for item in events if item.host_index == leader}
     assert times["proposed"] - times["applied"] < simulation.hosts[leader].process.core.local.timing.hop_seconds
+
+
+def test_third_leader_keeps_the_delta_after_it_has_voted_for_one_of_two_blocks(simulation, monkeypatch):
+    send_proposal, handle_contribution = Consensus._send_proposal, Consensus.handle_contribution
+
+    def drop_second_view_votes(consensus, sender, contribution):
+        if contribution.topic != Topic(Kind.PREPARE, EPOCH, 1):
+            handle_contribution(consensus, sender, contribution)
+
+    def equivocate_in_second_view(consensus, view, block):
+        if (consensus.log.epoch, view) == (EPOCH, 1):
+            sibling = consensus._sign_proposal(view, replace(block, weights_root=bytes(32)))
+            consensus._outbox.call_later(1, functools.partial(consensus.accept_proposal, sibling))
+        if (consensus.log.epoch, view) != (EPOCH, 0):
+            send_proposal(consensus, view, block)
+
+    monkeypatch.setattr(Consensus, "_send_proposal", equivocate_in_second_view)
+    monkeypatch.setattr(Consensus, "handle_contribution", drop_second_view_votes)
+    monkeypatch.setattr(Consensus, "sign_template", lambda *_: None)
+    assert simulation.run_to_epoch(EPOCH)
+    assert len(list_event_times(simulation, "voted", epoch=EPOCH, view=1)) == len(simulation.hosts)
+    entry = simulation.monitor.chain[EPOCH].entry
+    assert entry.block.view == 2 and entry.manifest
 
 
 def test_split_view_ends_within_three_phases(simulation, late_parts, monkeypatch):

@@ -348,6 +348,32 @@ def test_second_leader_may_hold_its_delta_one_and_a_half_planned_transfers_later
     assert end_time > mesh.host.process.core.outbox.time() + 1.5 * mesh.genesis.plan.roofline_epoch_seconds
 
 
+def test_view_with_a_block_ends_much_sooner_once_the_next_view_has_a_proposal():
+    def measure_view_seconds(has_later_proposal):
+        mesh = ScriptedMesh()
+        start_time = mesh.scheduler.now
+        mesh.deliver_message(mesh.peers[0], mesh.create_proposal(0, mesh.create_block(0)))
+        mesh.deliver_messages(*[mesh.create_proposal(1, mesh.create_block(1))] * has_later_proposal)
+        mesh.wait_for_view(1)
+        assert mesh.has_voted(Kind.PREPARE, 0, mesh.create_block(0))
+        return mesh.scheduler.now - start_time
+
+    assert measure_view_seconds(False) > 1.5 * measure_view_seconds(True)
+
+
+def test_leader_after_a_silent_one_gets_no_time_to_await_a_lock():
+    def measure_view_seconds(has_first_block):
+        mesh = ScriptedMesh()
+        pacemaker = mesh.host.process.core.consensus.instance.pacemaker
+        pacemaker.held_share = 1
+        invalid_block = replace(mesh.create_block(0), weights_root=bytes(32))
+        mesh.deliver_messages(*[mesh.create_proposal(0, invalid_block)] * has_first_block)
+        pacemaker.open_view(1)
+        return (pacemaker.compute_stall_time(0) - mesh.scheduler.now) / pacemaker.get_phase_seconds()
+
+    assert measure_view_seconds(True) - measure_view_seconds(False) == pytest.approx(1, abs=0.1)
+
+
 def test_lock_keeps_its_view_twice_as_long_while_no_later_view_has_a_proposal():
     def measure_view_seconds(has_later_proposal):
         mesh = ScriptedMesh()

@@ -17,7 +17,7 @@ from loom_mesh.overlay.timers import Timers
 
 TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
 MAX_TIMEOUT_EXPONENT = 12
-PREPARE_PHASES, LATER_PROPOSAL_PHASES, MIN_VOTE_PHASES = 4.5, 2, 1.5
+PREPARE_PHASES, MIN_VOTE_PHASES = 4.5, 1.5
 LEADER_SKEW_DELTAS = 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 2.5
@@ -135,6 +135,9 @@ class Pacemaker:
             return self._block_time + SPLIT_VIEW_PHASES * phase_seconds
         if active_view is None and not self.is_awaiting_lock():
             return deadline
+        if self.view == active_view and self._proposals.find_proposal(self.view + 1):
+            # The nodes that got this view's block too late have voted for that one, and a quorum may need them.
+            return self._block_time + spread_seconds + MIN_VOTE_PHASES * phase_seconds
         if self._needs_newcomers:  # They request the data only once they have the proposal.
             byte_count = self.local.state.assignments[0].era.exchange.delta_inbound_bytes + self.local.plan.body_bytes
             spread_seconds += 2 * (phase_seconds + timing.estimate_transfer_seconds(byte_count))
@@ -153,9 +156,10 @@ class Pacemaker:
         if self.held_share or not has_task:  # Without a task, each node's own timer ends the wait.
             if not 0 < self.view < VIEWS_PER_ROUND:
                 return spread_seconds + phase_seconds
-            # This leader's timer can be as late as the next one's is early, and its body has not travelled yet.
+            # This leader's timer can be as late as the next one's is early, and its proposal needs a phase.
             skew_seconds = max(spread_seconds, LEADER_SKEW_DELTAS * self._get_delta_seconds())
-            return skew_seconds + LATER_PROPOSAL_PHASES * phase_seconds
+            may_await_lock = self._proposals.template or self.view - 1 in self._proposals.by_view
+            return skew_seconds + (2 if may_await_lock else 1) * phase_seconds
         # The mesh has just started or resumed, so a proposal may need new paths through NAT.
         is_mostly_public = 2 * len(self._aggregators.relays) > len(self.local.state.registry)
         return spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
