@@ -3,8 +3,10 @@
 import pytest
 
 from loom_mesh.chain import schedule
+from loom_mesh.exchange.peers import PeerSelector
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.network.messages import ResultVote
+from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -58,3 +60,30 @@ def test_reserves_take_over_from_members_that_sign_no_merge(simulation, monkeypa
     monkeypatch.setattr(Exchange, "handle_message", drop_merge_votes)
     assert [count_slices(simulation, epoch) for epoch in (1, 4, 5, 6)] == [1, 2, 2, 2]
     assert simulation.monitor.chain[4].state.recent[-1].assignment.mergers == (0, 1)
+
+
+def test_merger_that_has_caught_up_leases_the_inputs_of_one_epoch(simulation):
+    usual, _ = split_members(simulation)
+    assert simulation.run_to_epoch(4)
+    chain, host = simulation.monitor.chain, simulation.hosts[usual[0]]
+    simulation.faults.schedule_fault(
+        Fault(simulation.scheduler.now, "crash", (usual[0],), chain[4].time - chain[1].time)
+    )
+    assert simulation.run_to_epoch(6)
+
+    def list_open_exchanges():
+        epochs = host.process.core.exchange.epochs if host.process else {}
+        return [item for epoch, item in epochs.items() if epoch > host.process.core.tip.state.epoch > 6]
+
+    assert simulation.run_until(list_open_exchanges)
+    assert [exchange.is_merging for exchange in list_open_exchanges()] == [False, False, True]
+    assert count_slices(simulation, epoch := simulation.monitor.latest_state.epoch + 5) == 2
+    assert usual[0] in list_mergers(simulation, epoch)
+
+
+def test_reserve_merges_in_place_of_an_aggregator_that_refuses_no_vote(simulation, monkeypatch):
+    usual, reserves = split_members(simulation)
+    monkeypatch.setattr(PeerSelector, "non_merging_nodes", {usual[0]})
+    assert count_slices(simulation, 6) == 2
+    assert usual[0] not in list_mergers(simulation, 6)
+    assert len(list_mergers(simulation, 6).intersection(reserves)) == 1

@@ -52,9 +52,8 @@ def test_accounts_close_in_reverse_order_of_urgency_whatever_the_guarantee(budge
         is_open = [budget.get_available_bytes(account) > 0 for account in TrafficAccount]
         assert is_open == sorted(is_open, reverse=True)
     assert is_open[0] and not any(is_open[1:])
-    assert (
-        " ".join(account.name for account in closed_accounts if account) == "EXCHANGE SYNC POLLING CONSENSUS DECISION"
-    )
+    names = " ".join(account.name for account in closed_accounts if account)
+    assert names == "EXCHANGE SYNC POLLING CONSENSUS RELAYING DECISION"
 
 
 def test_flood_from_many_peers_leaves_room_for_control_messages(budget, counters):
@@ -213,3 +212,18 @@ def test_other_roles_lower_the_room_for_uploads_but_repairs_do_not(budget, count
             run_windows(budget, counters, [role_bytes + repair_bytes])
         room_bytes.append(budget.count_upload_room())
     assert room_bytes == [50_000, 50_000, 30_000, 10_000]
+
+
+def test_new_role_takes_the_spare_bytes_before_its_traffic_is_measured(budget):
+    budget.set_view_reserve(30_000)
+    assert budget.get_available_bytes(TrafficAccount.SYNC) == 30_000
+    budget.role_bytes = 65_000
+    assert budget.get_available_bytes(TrafficAccount.SYNC) == 5000
+
+
+def test_aggregator_reports_the_votes_that_arrive_after_their_revocation(budget, counters):
+    budget.set_view_reserve(30_000)
+    budget.voter_exposure_bytes, counters.received_bytes = 8000, 90_000
+    assert budget.find_closed_account() is TrafficAccount.DECISION
+    assert budget.get_available_bytes(TrafficAccount.DECISION) == 6400
+    assert not budget.get_available_bytes(TrafficAccount.RELAYING)

@@ -1,10 +1,13 @@
 """Credit, and the cost of keeping paths open."""
 
+import itertools
+
 import pytest
 
 from loom_mesh.network import wire
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
+from tests.network.conftest import PORT
 from tests.network.test_connectivity import add_founders, add_home_node, is_delivered, start_hosts
 
 
@@ -208,3 +211,49 @@ def test_grants_leave_after_the_event_that_starts_the_window(network, revoked_pa
     assert receiver.endpoint.sent_bytes == sent_bytes
     network.advance_time(0.1)
     assert receiver.endpoint.sent_bytes > sent_bytes
+
+
+def test_parents_lose_their_credit_before_they_push_the_parts_of_a_second_epoch(network):
+    receiver, parents = network.add_host(), [network.add_host() for _ in range(12)]
+    receiver.endpoint.budget.set_view_reserve(30_000)
+    route_messages(receiver)
+
+    def push_parts():
+        for parent in parents:
+            if not parent.endpoint.is_throttled(receiver.key, TrafficAccount.EXCHANGE):
+                parent.endpoint.send_message(receiver.peer, bytes([TrafficAccount.EXCHANGE]) * 1500, Priority.BULK)
+        network.advance_time(5)
+        return len(receiver.payloads)
+
+    assert push_parts() == len(parents)
+    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.BLOCK_DATA)
+    send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
+    part_count = len(receiver.payloads)
+    assert push_parts() == part_count
+    receiver.endpoint.budget.start_window(1)
+    network.advance_time(2)
+    assert push_parts() == part_count + len(parents)
+
+
+@pytest.mark.parametrize("is_mutual", [False, True])
+def test_overdue_neighbors_behind_nat_receive_few_keepalives_and_stay_reachable(network, is_mutual):
+    add_founders(network)
+    host, neighbor = add_home_node(network), add_home_node(network)
+    start_hosts(network)
+    host.endpoint.set_neighbors([neighbor.key])
+    neighbor.endpoint.set_neighbors([host.key] * is_mutual)
+    network.advance_time(60)
+
+    def count_keepalives(seconds):
+        network.packets.clear()
+        network.advance_time(seconds)
+        return sum(packet.destination[1] != PORT and len(packet.data) <= 1 for packet in network.packets)
+
+    assert count_keepalives(220) == 20
+    host.endpoint.budget.is_overdue = neighbor.endpoint.budget.is_overdue = True
+    assert count_keepalives(220) <= 6
+    for is_overdue, seconds in itertools.product((True, False), (5, 30, 50, 75, 100, 130)):
+        host.endpoint.budget.is_overdue = neighbor.endpoint.budget.is_overdue = is_overdue
+        for sender, receiver in itertools.permutations((host, neighbor)):
+            network.advance_time(seconds)
+            assert is_delivered(sender, receiver, timeout_seconds=0.06, byte_count=100)

@@ -15,7 +15,7 @@ from loom_mesh.sync.catch_up.weights import COMPRESSED_SNAPSHOT_SHARE
 from loom_mesh.sync.history import handover, replicas
 from loom_mesh.sync.history.inventory import EpochSet
 from loom_mesh.sync.history.scarcity import REPAIR_VOTER_SHARE, find_scarce_epochs
-from loom_mesh.sync.recency.poller import NEIGHBOR_ROUND_COUNT
+from loom_mesh.sync.recency.poller import NEIGHBOR_ROUND_COUNT, OVERDUE_ROUND_INTERVAL
 from loom_mesh.sync.streams import Stream
 from tests.sync.test_handover import admit_newcomers, count_min_delta_holders, stop_hosts
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
@@ -84,6 +84,20 @@ def test_single_polls_of_a_slow_epoch_go_to_neighbors(sent_messages):
         poller._poll_peers(1)
     receivers = [peer for item in sent_messages if isinstance(item.message, Poll) for peer in item.receivers]
     assert receivers == poller.neighbors * NEIGHBOR_ROUND_COUNT != []
+
+
+def test_rounds_of_an_overdue_epoch_rarely_poll_other_nodes_than_neighbors(sent_messages):
+    services = start_mesh(8, node_count=12).hosts[0].process.core.services
+    poller, stranger_counts = services.poller, []
+    poller.neighbors, poller._round_count, poller.is_overdue = poller.neighbors[:1], 0, True
+    services.progress.finalization_time -= 1.5 * services.local.timing.epoch_seconds
+    for _ in range(OVERDUE_ROUND_INTERVAL):
+        poller._confirmations.clear()
+        sent_messages.clear()
+        poller._poll_peers(4)
+        receivers = {peer for item in sent_messages if isinstance(item.message, Poll) for peer in item.receivers}
+        stranger_counts.append(len(receivers.difference(poller.neighbors)))
+    assert not any(stranger_counts[:-1]) and stranger_counts[-1] > 0
 
 
 def test_epochs_are_scarce_once_half_of_the_registry_has_lost_or_missed_them():

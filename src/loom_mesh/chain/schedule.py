@@ -86,6 +86,11 @@ class TrafficSchedule:
         """Return the members that receive the inputs of the group's merges while none is absent."""
         return self._order_mergers(group)[: self._count_mergers(group)]
 
+    def has_reserves(self, node_id: int) -> bool:
+        """Return whether the node's group has more members than its merges need."""
+        group = self._group_indices[node_id]
+        return self._count_mergers(group) < len(self._era.groups[group])
+
     def is_reserve(self, node_id: int, is_absent: Callable[[int], bool]) -> bool:
         """Return whether the merges of the node's group have enough members that are earlier and not absent."""
         group = self._group_indices[node_id]

@@ -62,6 +62,7 @@ class Channel:
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
+        self._start_epoch = local.state.epoch  # Of this process.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
@@ -124,12 +125,19 @@ class Channel:
     def must_merge(self, assignment: Assignment, schedule: TrafficSchedule) -> bool:
         """A reserve merges until the era ends, once absent members need it or a block has lacked its group's merge."""
         state, era = self.local.state, assignment.era
+        non_merging_nodes = self.peers.non_merging_nodes
+        # After a catch-up, the parents would push the inputs of all open epochs in one window.
+        is_under_way = state.epoch > self._start_epoch and assignment.epoch < state.assignments[-1].epoch
+        if (is_under_way or self.node_id in non_merging_nodes) and schedule.has_reserves(self.node_id):
+            return False
         merges = (merge for merge, group in enumerate(assignment.mergers) if self.node_id in era.groups[group])
         min_count = 1 if state.recent and any(state.recent[-1].commitments) else 2  # Failed views also empty a block.
         has_failed = state.assignments[0].era == era and any(
             state.merger_miss_counts.get(merge, 0) >= min_count for merge in merges
         )
-        if has_failed or not schedule.is_reserve(self.node_id, self._is_absent):
+        if has_failed or not schedule.is_reserve(
+            self.node_id, lambda node: node in non_merging_nodes or self._is_absent(node)
+        ):
             self._merging_era_epoch = era.start_epoch
         return self._merging_era_epoch == era.start_epoch
 

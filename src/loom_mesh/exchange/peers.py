@@ -30,6 +30,18 @@ def _select_spared_nodes(tree: VoteTree) -> Set[int]:
     return nodes if len(nodes) <= MAX_SPARED_SHARE * len(tree.committee) else set()
 
 
+@functools.lru_cache(maxsize=4)
+def select_indispensable_nodes(tree: VoteTree) -> Set[int]:
+    """Return the aggregators of the ranges above the cells that a quorum needs. They refuse no vote."""
+    return {
+        node
+        for level in tree.levels[2:]
+        for item in level
+        if not tree.is_dispensable(item)
+        for node in item.aggregators
+    }
+
+
 class PeerSelector:
     def __init__(self, transport: Transport, local: LocalState, has_failed: Callable[[int], bool]) -> None:
         self._transport, self._local, self._has_failed = transport, local, has_failed
@@ -40,8 +52,17 @@ class PeerSelector:
 
     @property
     def spared_nodes(self) -> Set[int]:
+        return _select_spared_nodes(self._get_vote_tree())
+
+    @property
+    def non_merging_nodes(self) -> Set[int]:
+        """Reserves merge in their place. No child depends on them, since they are spared."""
+        tree = self._get_vote_tree()
+        return select_indispensable_nodes(tree) & _select_spared_nodes(tree)
+
+    def _get_vote_tree(self) -> VoteTree:
         state = self._local.state
-        return _select_spared_nodes(create_vote_tree(state, state.registry, self._local.plan.uplink_bytes_per_second))
+        return create_vote_tree(state, state.registry, self._local.plan.uplink_bytes_per_second)
 
     def needs_substitute(self, route: Route, parent: int) -> bool:
         is_spared = is_output_stream(route.key.stream) and parent in self.spared_nodes

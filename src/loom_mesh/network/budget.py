@@ -24,6 +24,7 @@ class TrafficAccount(IntEnum):
 
     FINALITY = auto()  # Obtains the commit certificate, which starts the next window. It needs no credit.
     DECISION = auto()  # What ends an epoch: leaders' views, commit votes, the first timeouts and the default block.
+    RELAYING = auto()  # Copies of other nodes' proposals and certificates. Their receivers have further sources.
     CONSENSUS = auto()  # The views of later rounds, attestations and heartbeats.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
@@ -55,6 +56,7 @@ class _Limits(NamedTuple):
 _LIMITS = {
     TrafficAccount.FINALITY: _Limits(0.0, 0.11),
     TrafficAccount.DECISION: _Limits(0.12, 0.11),
+    TrafficAccount.RELAYING: _Limits(0.3, 0.11),
     TrafficAccount.CONSENSUS: _Limits(0.45, 0.065),
     TrafficAccount.TRANSPORT: _Limits(0.45, 0.05, 0.25, 0.25, 0.03),
     TrafficAccount.POLLING: _Limits(0.55, 0.05, 0.15, 0.15, 0.015),
@@ -188,7 +190,8 @@ class TrafficBudget:
 
     def count_spare_bytes(self) -> int:
         """Return what remains below the level of EXCHANGE once this window has had the traffic of a usual one."""
-        expected_bytes = max(0, statistics.median_high(self._usual_samples) - self._count_usual_bytes())
+        usual_bytes = max(self.role_bytes or 0, statistics.median_high(self._usual_samples))  # A role may be new.
+        expected_bytes = max(0, usual_bytes - self._count_usual_bytes())
         return self._count_free_bytes() - self._get_reserve_bytes(TrafficAccount.EXCHANGE) - expected_bytes
 
     def count_upload_room(self) -> int:
@@ -259,6 +262,8 @@ class TrafficBudget:
         spent_bytes = self._spent_bytes[account]
         if account <= TrafficAccount.CONSENSUS and self._accepts_all_votes():
             return self._window_limit_bytes - spent_bytes
+        if account is TrafficAccount.DECISION:  # The exposed votes arrive anyway, and their reports cost far less.
+            return self._count_free_bytes() - int(_LIMITS[account].reserve_share * self._view_reserve_bytes)
         free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
         if account is TrafficAccount.RESYNC:
             return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
@@ -281,7 +286,7 @@ class TrafficBudget:
         if not (share := _LIMITS[account].reserve_share):
             return 0
         exposure_bytes = self.voter_exposure_bytes
-        if account > TrafficAccount.DECISION:
+        if account > TrafficAccount.RELAYING:
             exposure_bytes += max(self.other_exposure_bytes, int((VOTER_EXPOSURE_FACTOR - 1) * exposure_bytes))
         byte_count = _LIMITS[TrafficAccount.DECISION].reserve_share * self._view_reserve_bytes
         if not self._exceeds_cap(self._window_limit_bytes):

@@ -19,6 +19,8 @@ from loom_mesh.network.sessions import Revocation, Session
 NOTICE_BYTES = 50  # A datagram that only revokes or grants credit.
 MIN_VOTE_BYTES, MAX_VOTE_BYTES = 150, 700  # Of the message that a voter is expected to send next.
 MIN_EXCESS_BYTES = 200
+MIN_PART_DATAGRAM_BYTES = 400  # A query or an offer is shorter.
+_PART_ACCOUNTS = TrafficAccount.BLOCK_DATA, TrafficAccount.EXCHANGE
 _EXPIRY_EPOCHS = 4  # The blocks after a slow one follow within seconds.
 _EXPIRY_PERIODS = 2
 
@@ -46,6 +48,7 @@ class FlowControl:
         self._clock, self._budget, self._period_seconds, self._send_grant = clock, budget, period_seconds, send_grant
         self._senders: dict[Session, _Sender] = {}
         self._window_index = budget.window_index
+        self._part_senders: dict[Session, None] = {}  # Those of this window that may still have credit for parts.
         self._requester: Session | None = None  # The sender of the datagram that is being handled.
         self._request_bytes, self._is_notice_due = 0, False
         budget.on_allowance = self._renew_grants
@@ -65,6 +68,8 @@ class FlowControl:
         sender.received_bytes += self._request_bytes
         self._charge_exposure(sender)
         sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
+        if account in _PART_ACCOUNTS and self._request_bytes >= MIN_PART_DATAGRAM_BYTES:
+            self._part_senders[session] = None
         if closed_account and account >= closed_account and session is self._requester:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
@@ -90,7 +95,18 @@ class FlowControl:
         if self._is_notice_due and session and (sender := self._senders.get(session)):
             sender.max_excess_bytes = sender.excess_bytes + max(sender.excess_bytes // 2, MIN_EXCESS_BYTES)
             sender.notice_time = self._clock.time()
+            self._part_senders.pop(session, None)
             self._send_grant(session)
+        self._revoke_part_senders()
+
+    def _revoke_part_senders(self) -> None:
+        """The parents of a merger push an epoch's parts at once, so a notice in reply to each would come too late."""
+        closed_account = self._budget.find_closed_account() if self._part_senders else None
+        if closed_account and closed_account <= TrafficAccount.BLOCK_DATA:
+            sessions, self._part_senders = self._part_senders, {}
+            for session in sessions:
+                if (self._senders[session].closed_account or TrafficAccount.EXCHANGE) > TrafficAccount.BLOCK_DATA:
+                    self._send_grant(session)
 
     def announce_credit(self, session: Session) -> TrafficAccount | None:
         """Return the first revoked account, for a short datagram that leaves now."""
@@ -119,7 +135,7 @@ class FlowControl:
     def _renew_grants(self) -> None:
         senders = list(self._senders.items())
         if self._window_index != self._budget.window_index:
-            self._window_index = self._budget.window_index
+            self._window_index, self._part_senders = self._budget.window_index, {}
             self._budget.voter_exposure_bytes = self._budget.other_exposure_bytes = 0
             voters = ((session, sender) for session, sender in senders if sender.has_voted)
             self._senders = {key: _Sender(TrafficAccount.DECISION, vote_bytes=item.vote_bytes) for key, item in voters}

@@ -41,19 +41,22 @@ def get_certificate_account(message: Certificate | Announcement | BroadcastReque
     return TrafficAccount.FINALITY if message.topic.kind == Kind.COMMIT else TrafficAccount.DECISION
 
 
-def find_charged_account(message: Message) -> TrafficAccount | None:
-    """Return the sender's account. A full node still votes, announces and requests. Others aggregate and relay."""
+def get_charged_account(message: Message, stated_account: TrafficAccount) -> TrafficAccount:
+    """Return the sender's account. A full node still votes, proposes, announces and requests.
+
+    A copy of the broadcast that ends an epoch takes a `stated_account` that is more urgent than CONSENSUS.
+    """
     match message:
         case Contribution() | Acknowledgement():
             is_own_vote = isinstance(message, Contribution) and not (message.level or message.needs_acknowledgement)
             account = get_vote_account(message)
             return TrafficAccount.FINALITY if is_own_vote and account is TrafficAccount.DECISION else account
-        case Proposal() | BlockTemplate():
+        case Proposal() | BlockTemplate() if get_proposal_account(message) is not TrafficAccount.DECISION:
             return get_proposal_account(message)
+        case Proposal() | BlockTemplate() | Certificate():
+            return stated_account if stated_account < TrafficAccount.CONSENSUS else TrafficAccount.DECISION
         case ViewStatus():
             return TrafficAccount.FINALITY
         case Announcement() | BroadcastRequest():
             return get_certificate_account(message)
-        case Certificate():
-            return TrafficAccount.DECISION
-    return None
+    return stated_account

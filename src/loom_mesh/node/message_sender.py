@@ -20,7 +20,7 @@ from loom_mesh.network.messages import (
     ResultVote,
 )
 from loom_mesh.network.wire import compute_wire_bytes
-from loom_mesh.node.consensus_accounts import find_charged_account
+from loom_mesh.node.consensus_accounts import get_charged_account
 from loom_mesh.node.message_router import MessageRouter
 from loom_mesh.node.services import Services
 from loom_mesh.overlay.effects import SendMessage
@@ -56,7 +56,7 @@ class MessageSender:
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
         credit_account = self._router.get_account(effect.message)
-        usual_account = find_charged_account(effect.message) or effect.account
+        usual_account = get_charged_account(effect.message, effect.account)
         is_broadcast, refused = isinstance(effect.message, BroadcastMessage | Announcement), []
         for receiver in effect.receivers:
             if receiver == local.node_id:

@@ -6,6 +6,7 @@ from loom_mesh.chain.exchange_plan import MERGES_PER_WINDOW
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.vote_tree import create_vote_tree
 from loom_mesh.exchange.epoch_exchange import EpochExchange
+from loom_mesh.exchange.peers import select_indispensable_nodes
 from loom_mesh.overlay.local_state import LocalState
 
 MIN_NODE_COUNT = 128  # In a smaller mesh, the children of a busy node may find no other parent.
@@ -33,11 +34,10 @@ def count_role_bytes(local: LocalState, exchange: EpochExchange | None) -> int |
 
 def is_indispensable(local: LocalState) -> bool:
     """Return whether a quorum needs a large range that this node aggregates. Its few aggregators fill together."""
-    state = local.state
+    state, rate = local.state, local.plan.uplink_bytes_per_second
     if local.node_id is None or len(state.registry) < MIN_NODE_COUNT:
         return False
-    tree = create_vote_tree(state, state.registry, local.plan.uplink_bytes_per_second)
-    return any(item.children and not tree.is_dispensable(item) for item, _ in tree.roles.get(local.node_id, ()))
+    return local.node_id in select_indispensable_nodes(create_vote_tree(state, state.registry, rate))
 
 
 def _count_collected_roles(exchange: EpochExchange, node_id: int) -> int:

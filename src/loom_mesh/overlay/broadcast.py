@@ -166,7 +166,10 @@ class Broadcast:
         upward = [] if is_from_above else self._list_upward_receivers(message, sender, neighbors)
         receivers = [node for node in dict.fromkeys([*upward, *neighbors.children]) if node not in holders]
         self._messages[announcement] = _HeldMessage(message, set(receivers).difference(upward))
-        self._outbox.send_message(receivers, message, TrafficAccount.CONSENSUS, Priority.BROADCAST)
+        # Only the receivers of a descending copy have other sources, and no node can replace the origin.
+        account = TrafficAccount.DECISION if upward else TrafficAccount.RELAYING
+        account = TrafficAccount.FINALITY if sender is None else account
+        self._outbox.send_message(receivers, message, account, Priority.BROADCAST)
         if not isinstance(message, Certificate):
             topic, digest = announcement.topic, _get_body_digest(message)
             self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)

@@ -41,6 +41,7 @@ MAX_UNCROWDED_FOUNDER_COUNT, CROWDED_ROUND_HOPS = 100, 18
 MAX_ROUND_COUNT = 6  # Per epoch, for an observation. Those of the peers expire at the same time.
 FALLBACK_ROUND_COUNT = 6  # After so many rounds on one ledger, a single reply lets a node vote, though not train.
 NEIGHBOR_ROUND_COUNT = 3  # After a slow epoch all nodes poll at once, and each new path costs a public node four polls.
+OVERDUE_ROUND_INTERVAL = 6  # Such rounds also ask a public node, in case all neighbors are behind or hostile.
 POLLS_PER_INTRODUCTION = 8
 # In epoch durations.
 FOLLOWING_INTERVAL = 0.3
@@ -412,6 +413,12 @@ class Poller:
     def _get_max_round_count(self) -> int:
         return 1 if self.is_overdue and has_many_servers(self._local.state) else MAX_ROUND_COUNT
 
+    def _spares_public_nodes(self) -> bool:
+        """In a slow epoch all nodes poll and none can know of a later block, so most rounds open no path."""
+        local = self._local
+        is_slow = self.is_overdue and local.progress.count_idle_seconds() > local.timing.epoch_seconds
+        return is_slow and has_many_servers(local.state) and (self._round_count + 1) % OVERDUE_ROUND_INTERVAL > 0
+
     def _poll_peers(self, count: int) -> None:
         """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
         confirmed = set(filter(self._has_confirmed, self._confirmations))
@@ -419,7 +426,9 @@ class Poller:
         peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
         if self._ledger.is_caught_up and self._local.state.epoch:
             neighbors = self._random.sample(self.neighbors, len(self.neighbors))
-            if self._round_count < NEIGHBOR_ROUND_COUNT and (count > 1 or has_many_servers(self._local.state)):
+            if neighbors and self._spares_public_nodes():
+                peers = neighbors
+            elif self._round_count < NEIGHBOR_ROUND_COUNT and (count > 1 or has_many_servers(self._local.state)):
                 peers = neighbors + peers
             peers = list(dict.fromkeys(peers))
         peers.sort(key=lambda peer: peer.transport_key in confirmed)
