@@ -1,6 +1,6 @@
 """Simulates the downloads of an old mesh of 4,000 nodes in a young, small one, and prints how each stage fares.
 
-python -m benchmarks.downloads scenarios/benchmark-4000.toml --node-count 128 --epochs 60 --set mesh.payload_bytes=9000
+python -m benchmarks.downloads scenarios/benchmark-4000.toml --node-count 128 --epochs 60
 
 A tenth as many newcomers as founders start together, and take a snapshot. States and entries are padded in transit to
 their sizes after 700 epochs. A third of the founders seem to have left until a newcomer has skipped to a recent state.
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from benchmarks.epoch_time import create_config, parse_options
 from loom_mesh.chain.state import STATE_CHUNK_BYTES
 from loom_mesh.crypto.hashing import hash_bytes
+from loom_mesh.network.budget import TrafficBudget
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkRequest, ChunkStatus
 from loom_mesh.sync import chunk_source, downloads, entries, state_download
 from loom_mesh.sync.catch_up.ledger import Ledger
@@ -26,6 +27,7 @@ from loom_mesh.testbed.simulator.shards import open_simulation
 JOIN_EPOCH = 17
 STATE_PADDING_BYTES, ENTRY_PADDING_BYTES, SNAPSHOT_BYTES = 780_000, 3200, 2_700_000  # The last compresses to 1.7 MB.
 SETTINGS = [f'faults=[{{kind="join", at_epoch={JOIN_EPOCH}, share=0.1}}]', "mesh.snapshot_interval_epochs=8"]
+OPERATION_BYTES = 6000  # By this much, the windows of 4,000 nodes are fuller.
 REPORT_INTERVAL_EPOCHS = 10
 STAGES = ("skipped", "snapshot_selected", "finalized", "live")
 
@@ -59,11 +61,16 @@ def force_snapshots():
     estimate_saving = Ledger.estimate_skip_saving
 
     def estimate_old_saving(self, snapshot_epoch):
-        is_forced = self.state.epoch == 0 and max(self.trusted_epoch, self.reported_epoch) >= JOIN_EPOCH
+        is_forced = self.trusted_epoch and not self.first_epoch
         return 10**8 if is_forced else estimate_saving(self, snapshot_epoch)
 
     Ledger.estimate_skip_saving, list_sources = estimate_old_saving, SourceSelector.list_sources
-    SourceSelector.list_sources = lambda self, state, _, is_bulk: list_sources(self, state, not state.epoch, is_bulk)
+    SourceSelector.list_sources = lambda self, state, _, is_bulk: list_sources(self, state, state.epoch < 15, is_bulk)
+
+
+def reduce_spare_bytes():
+    count_spare_bytes = TrafficBudget.count_spare_bytes
+    TrafficBudget.count_spare_bytes = lambda self: count_spare_bytes(self) - OPERATION_BYTES
 
 
 def label_streams():
@@ -140,7 +147,7 @@ def print_windows(simulation):
 def main():
     options = parse_options(__doc__)
     options.set = [*SETTINGS, "churn.rate_per_hour=0", "cpu.task_seconds=19", *options.set]
-    for patch in (pad_transfers, force_snapshots, label_streams):
+    for patch in (pad_transfers, force_snapshots, reduce_spare_bytes, label_streams):
         patch()
     with open_simulation(replace(create_config(options), checkpoint_bytes=SNAPSHOT_BYTES)) as simulation:
         hide_departed_founders(simulation)
