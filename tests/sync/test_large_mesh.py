@@ -4,13 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.records import list_part_digests
+from loom_mesh.crypto.blob_tree import read_chunks
+from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkRequest
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import CustodyQuery, Poll
 from loom_mesh.overlay.effects import Outbox, SendMessage
 from loom_mesh.storage import layout
-from loom_mesh.sync import server_roles
+from loom_mesh.sync import server_roles, state_download
 from loom_mesh.sync.catch_up.weights import COMPRESSED_SNAPSHOT_SHARE
 from loom_mesh.sync.history import handover, replicas
 from loom_mesh.sync.history.inventory import EpochSet
@@ -64,6 +66,33 @@ def test_quota_of_a_voter_ends_at_a_server_whose_usual_window_is_full(
     sent_messages.clear()
     server.core.services.sync.handle_message(voter.endpoint.transport_key, ChunkRequest(key, ChunkAction.SEND), True)
     assert any(isinstance(item.message, Chunk) for item in sent_messages) == is_served
+
+
+def test_idle_server_gives_a_download_all_of_its_spare_bytes(monkeypatch, sent_messages):
+    simulation = start_mesh(24, checkpoint_bytes=400_000)
+    server, plan, peer = simulation.hosts[0].process, simulation.genesis.plan, bytes(range(32))
+    monkeypatch.setattr(server.endpoint.budget, "count_spare_bytes", lambda: 2 * plan.chunk_bytes + plan.max_sync_bytes)
+    epoch = (store := server.core.archive.store).list_snapshots()[-1]
+    chunks = read_chunks(server.core.archive.read_weights_root(epoch), store.read_blob)
+    sent_messages.clear()
+    for digest in map(hash_bytes, chunks):
+        request = ChunkRequest(ChunkKey(Stream.SNAPSHOT, epoch, digest), ChunkAction.SEND)
+        server.core.services.sync.handle_message(peer, request, True)
+    byte_count = sum(len(item.message.data) for item in sent_messages if isinstance(item.message, Chunk))
+    assert byte_count > plan.max_sync_bytes + plan.chunk_bytes
+
+
+@pytest.mark.parametrize("is_state_served", [True, False])
+def test_newcomer_fetches_the_entries_that_it_skips_only_if_the_state_stalls(
+    monkeypatch, sent_messages, is_state_served
+):
+    simulation = start_mesh(24)
+    if not is_state_served:
+        monkeypatch.setattr(state_download.StateDownload, "start", lambda *_: None)
+    ledger = simulation.admit_host().process.core.ledger
+    assert simulation.run_until(lambda: ledger.first_epoch or ledger.state.epoch > 2)
+    keys = [item.message.key for item in sent_messages if isinstance(item.message, Chunk)]
+    assert (ChunkKey(Stream.ENTRY, 1) in keys) != is_state_served
 
 
 def test_newcomer_skips_entries_that_outweigh_a_state():

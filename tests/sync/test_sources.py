@@ -54,6 +54,11 @@ def test_old_ledger_comes_from_public_and_other_nodes_alike(state):
     assert classes.count(PUBLIC) == classes.count(PUNCHABLE)
 
 
+def test_state_comes_mostly_from_nodes_that_symmetric_nats_cannot_reach(state):
+    classes = list_classes(state, create_selector(PUNCHABLE).list_ledger_sources(state, is_stale=True))
+    assert 3 * classes.count(PUBLIC) == classes.count(PUNCHABLE)
+
+
 def test_node_that_lags_slightly_asks_its_neighbors_first(state):
     selector = create_selector(PUNCHABLE)
     selector.neighbors = [account.identity.transport_key for account in state.accounts[-3:]]

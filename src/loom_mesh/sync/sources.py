@@ -16,6 +16,7 @@ MAX_SILENT_SOURCE_COUNT = 16
 MAX_APPLICANT_COUNT = 32
 MAX_NEIGHBOR_COUNT = 12
 MAX_LEAF_SOURCE_COUNT = 64  # Nodes that cannot punch holes relay nothing, and only a public node can use them.
+STATE_SOURCE_RATIO = 3  # Other sources per public one. Nodes behind symmetric NATs need the public nodes' bytes.
 NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
 
 
@@ -48,12 +49,13 @@ class SourceSelector:
         return [key for key in dict.fromkeys(contacts + keys) if key != self._own_key]
 
     def list_ledger_sources(self, state: ChainState, is_stale: bool) -> list[bytes]:
-        """For a ledger that is far behind. Its directory nodes may have left, so half of the sources need no lookup."""
+        """For a ledger that is far behind. Its directory nodes may have left, so some sources need no lookup."""
         sources = self.list_sources(state, is_stale, is_bulk=False)
         if not has_many_servers(state):
             return sources
-        pairs = itertools.zip_longest(sources, self._other_keys[:MAX_SOURCE_COUNT])
-        return list(dict.fromkeys(filter(None, itertools.chain.from_iterable(pairs))))
+        others = iter(self._other_keys[:MAX_SOURCE_COUNT])
+        rows = itertools.zip_longest(sources, *[others] * (STATE_SOURCE_RATIO if is_stale else 1))
+        return list(dict.fromkeys(filter(None, itertools.chain.from_iterable(rows))))
 
     def drop_silent_sources(self, sources: list[bytes]) -> list[bytes]:
         """A download queries all sources in turn, so the departed members of an old state would hide the live peers.

@@ -27,6 +27,7 @@ MAX_REGISTRATION_LAG_EPOCHS = 5
 MAX_STATE_GROWTH = 8  # In one skip. It bounds the download that a forged block can cause.
 STATE_GROWTH_ALLOWANCE_BYTES = 64 << 10
 EXPIRING_TIMEOUT_SHARE = 0.25  # Of the timeout, for a state that peers may have deleted.
+IDLE_TIMEOUT_SHARE = 0.125  # After this share of it without a chunk of the state, the skipped entries are fetched too.
 ACCOUNT_BYTES = 160  # In the transfer of a state, with a mix of founders and later members.
 ACCOUNTS_PER_ENTRY = 2  # This many accounts of a state take the bytes of a small entry.
 
@@ -68,6 +69,7 @@ class Ledger:
         self._highest_claim, self._may_skip = 0, True
         self.state_sync: StateSync | None = None
         self._needs_permanent_state = False  # A state has expired during its download.
+        self._idle_limit_seconds = 0.0
         self._skip_limit_epoch = 0  # After a failed skip, none passes this epoch.
         self.state, self.first_epoch = local.state, 0  # The entries after `first_epoch` are stored without a gap.
         with contextlib.suppress(ChainError):
@@ -148,6 +150,7 @@ class Ledger:
                 self.state_sync = None
         if snapshot_epoch and self._may_skip and not (self.state_sync or self.is_caught_up):
             self._start_skip(snapshot_epoch)
+        self._idle_limit_seconds = IDLE_TIMEOUT_SHARE * timeout_seconds
         self._append_downloads()
 
     def _start_skip(self, snapshot_epoch: int) -> None:
@@ -216,6 +219,7 @@ class Ledger:
         # The window grows with each verified entry, so that false claims cause few requests.
         window = MIN_PARALLEL_ENTRY_COUNT + WINDOW_GROWTH * (self.state.epoch - self.tip_epoch)
         if self.state_sync:  # If it follows a false claim, it must not stop the node.
-            window = 1
+            is_idle = self._outbox.time() >= self.state_sync.progress_time + self._idle_limit_seconds
+            window = int(is_idle or self.has_trusted_epoch())
         last_epoch = min(epoch, self.state.epoch + window, self.stored_epoch + 2 * MAX_PENDING_COUNT)
         self._entries.request_entries(self.state, last_epoch)

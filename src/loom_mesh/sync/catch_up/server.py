@@ -330,7 +330,8 @@ class SyncServer:
             reserved_bytes = max(reserved_bytes, REFUSAL_RESERVE_BYTES)
         plan = self._archive.rules.genesis.plan
         # A peer behind a symmetric NAT has only the public nodes as servers, and together they must outrun the chain.
-        if len(self._state.roster.public_nodes) >= MIN_LIMITED_SERVER_COUNT:
+        is_limited = is_voter or not self._serves_only_spare_bytes()
+        if is_limited and len(self._state.roster.public_nodes) >= MIN_LIMITED_SERVER_COUNT:
             if self._epoch_bytes >= plan.max_sync_bytes and not (self._overdue_count > 1 or self._state.is_finished):
                 return None
             if self._window_bytes >= plan.urgent_sync_bytes and not (is_voter or key.stream == Stream.ENTRY):
