@@ -5,6 +5,7 @@ from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import LateProof, list_merged_groups
 from loom_mesh.membership import pool
+from loom_mesh.membership.routine_rate import RoutineRate
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -163,3 +164,16 @@ def test_leaver_of_a_large_mesh_sends_one_proof_after_its_last_task(period_epoch
     operations = [operation for block in simulation.monitor.chain.values() for operation in block.entry.body]
     proofs = [operation for operation in operations if isinstance(operation, LateProof)]
     assert 0 < len(proofs) <= 2  # Its tasks can lie in two rows of the table of open credit.
+
+
+def test_tasks_before_a_crash_do_not_expire_while_their_owner_loses_every_draw(monkeypatch):
+    """Among 4,000 nodes with full bodies, the probability of a routine operation is 0.1% per epoch."""
+    monkeypatch.setattr(RoutineRate, "get_probability", lambda *_: 0)
+    simulation = start_mesh({}, node_count=8)
+    simulation.stop_process(simulation.hosts[0])
+    events = (event for event in simulation.monitor.records.events if event.host_index == 0)
+    last_epoch = max(event.fields["epoch"] for event in events if event.name == "task_finished")
+    assert simulation.run_to_epoch(35)
+    restart_first_host(simulation)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 8)
+    assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)

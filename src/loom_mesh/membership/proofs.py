@@ -20,8 +20,23 @@ from loom_mesh.membership.claims import TaskResult, list_collectors
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_MIGRATED_ROW_COUNT = 256  # The open periods of 64 groups span fewer rows.
+# Between the slots of a prover, and between the proofs of a node that trains behind. Open credit outlasts two.
+PROOF_INTERVAL_EPOCHS = 24
 
 ResultsByRun = Mapping[bytes, Mapping[int, TaskResult]]  # By run id and epoch.
+
+
+class ProofSchedule:
+    """In a large mesh, open credit can expire before a draw admits its proof. So each key has slots that need none."""
+
+    def __init__(self, public_key: bytes) -> None:
+        self._offset = int.from_bytes(hash_public_key(public_key))
+        self._latest_slot: int | None = None
+
+    def try_take_slot(self, epoch: int) -> bool:
+        """Return whether a slot has begun since the previous call."""
+        previous_slot, self._latest_slot = self._latest_slot, (epoch + self._offset) // PROOF_INTERVAL_EPOCHS
+        return previous_slot not in (None, self._latest_slot)
 
 
 def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
