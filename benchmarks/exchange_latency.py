@@ -30,6 +30,7 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.node.role_bytes import count_role_bytes
 from loom_mesh.node.trainer import MAX_UNCONDITIONAL_BACKLOG
 from loom_mesh.overlay.effects import CancelMessages, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
 from loom_mesh.overlay.local_state import LocalState
@@ -38,8 +39,9 @@ from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.scheduler import ProcessClock
 
-CERTIFICATE_BYTES, OPERATION_BYTES, OPERATION_COUNT = 450, 450, 10  # Per broadcast; per epoch.
-UPKEEP_BYTES, CELL_SIZE = 1500, 25
+CERTIFICATE_BYTES, OPERATION_BYTES = 560, 450  # Per broadcast.
+OPERATION_BYTES_PER_SECOND, UPKEEP_BYTES, CELL_SIZE, EXPOSURE_BYTES = 230, 2500, 25, 3000
+SYNC_BYTES, SYNC_SERVER_SHARE = 8000, 0.2  # Per epoch, for newcomers.
 
 
 class ModelledNode:
@@ -165,18 +167,27 @@ class ModelledNode:
         self.budget.set_view_reserve(model.reserve_bytes)
         self.relay_broadcast(2 * CERTIFICATE_BYTES, model.consensus_children[self.node_id])
         self._send_votes()
-        for _ in range(OPERATION_COUNT):
-            child_count = model.operation_children[self.node_id]
-            relay = functools.partial(self._relay_operation, child_count)
+        operation_count = round(OPERATION_BYTES_PER_SECOND * model.epoch_seconds / OPERATION_BYTES)
+        for _ in range(operation_count):
+            relay = functools.partial(self._relay_operation, UPKEEP_BYTES // operation_count)
             self.call_later(model.random.uniform(0, model.epoch_seconds), relay)
-        self.exchange.handle_finalization(self.create_local())
+        if model.random.random() < SYNC_SERVER_SHARE:
+            self.call_later(model.random.uniform(0, model.epoch_seconds), self._serve_newcomer)
+        self.exchange.handle_finalization(local := self.create_local())
         self.exchange.open_epochs()
+        self.budget.role_bytes = count_role_bytes(local, self.exchange.epochs[state.epoch + 1])
+        self.budget.other_exposure_bytes = EXPOSURE_BYTES
         self._try_vote()
         self.start_task()
 
-    def _relay_operation(self, child_count):
-        self.relay_broadcast(OPERATION_BYTES, child_count, Priority.GOSSIP)
-        self.relay_broadcast(UPKEEP_BYTES // OPERATION_COUNT, 1)
+    def _relay_operation(self, upkeep_bytes):
+        self.relay_broadcast(OPERATION_BYTES, self.model.operation_children[self.node_id], Priority.GOSSIP)
+        self.relay_broadcast(upkeep_bytes // 2, 1)
+
+    def _serve_newcomer(self):
+        if self.budget.try_spend(TrafficAccount.SYNC, SYNC_BYTES):
+            for _ in range(SYNC_BYTES // 1000):
+                self.queue_bytes(1000, Priority.BACKGROUND)
 
     def start_task(self):
         """A member that falls behind resumes at its group's next reset."""
@@ -263,6 +274,7 @@ class ExchangeModel:
         state = self.mesh.rules.apply_block(self.states[-1], BlockContent(block, (), manifest))
         self.states.append(state)
         self.manifests[epoch], self.block_times[epoch] = manifest, self.clock.time() + 2 * self._phase_seconds
+        self.epoch_seconds += (self.block_times[epoch] - self.block_times[epoch - 1] - self.epoch_seconds) / 4
         for node in self.nodes:
             node.is_crashed |= self.random.random() < self._crash_probability
             offset = self.random.uniform(-0.3, 0.1) * self._phase_seconds
