@@ -3,7 +3,8 @@
 Proposals and certificates delay each epoch, so the fastest uplinks relay them. Operations have more bytes and more
 time, so they take a narrower tree of other nodes. Declared rates can be false, so that tree ignores all but slow ones.
 A minority of public nodes relays last, because it supplies all nodes that cannot punch holes. A majority relays first,
-because its edges need fewer keepalives. See journal/broadcast-trees.md.
+because its edges need fewer keepalives. Operations avoid the groups that merge, because a merge needs most members, and
+one whose window is full gets its inputs only after the next block. See journal/broadcast-trees.md.
 """
 
 import functools
@@ -16,10 +17,11 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.eras import NOTICE_EPOCHS
 from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE
 from loom_mesh.chain.relay_tree import CONNECTABLE, Floats, Integers, RelayTree, TreeShape
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import ChainState, Era
 from loom_mesh.chain.tree_keys import draw_tree_keys
 from loom_mesh.chain.vote_tree import get_aggregators
 
@@ -32,6 +34,7 @@ NODES_PER_UPPER_RELAY = 32
 # Shares of the planned uplink rate.
 MIN_UPLINK_SHARE, MIN_RELAY_UPLINK_SHARE, MIN_UPPER_UPLINK_SHARE, MAX_UPLINK_SHARE = 0.1, 0.5, 0.8, 4
 SPEED_STEPS = np.cumprod([MIN_RELAY_UPLINK_SHARE, *[1.09] * 23])  # Within one step, the keys decide.
+MERGE_PENALTIES = np.array([0, 1, 6])  # By round. A second round has the largest inputs, and the fewest members.
 
 
 class Stream(IntEnum):
@@ -48,8 +51,9 @@ class BroadcastTrees:
         keys: ArrayLike,
         aggregators: Iterable[int] = (),
         absent_nodes: Iterable[int] = (),
+        merge_rounds: Integers | int = 0,
     ) -> None:
-        """`classes`, `keys` and the declared shares of the planned uplink rate are indexed by node id."""
+        """`classes`, `keys`, `merge_rounds` and the declared shares of the planned uplink rate are by node id."""
         shares = np.clip(np.where(uplink_shares, uplink_shares, 1), MIN_UPLINK_SHARE, MAX_UPLINK_SHARE)
         speeds, is_public = np.searchsorted(SPEED_STEPS, shares), classes & 3 == PUBLIC
         nodes = create_id_array(registry)
@@ -71,7 +75,7 @@ class BroadcastTrees:
         is_upper[relays[is_suitable][: len(nodes) // NODES_PER_UPPER_RELAY]] = True
         order = relays[np.lexsort((-speeds[relays], (penalties + 5 * is_upper)[relays]))]
         consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares)
-        penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT)
+        penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT) + MERGE_PENALTIES[merge_rounds]
         order = relays[np.lexsort((penalties[relays], ~is_upper[relays]))]
         self.trees = consensus, RelayTree(OPERATION_SHAPE, order, leaves, classes, 1 / shares)  # By `Stream`.
 
@@ -86,6 +90,26 @@ class BroadcastTrees:
 
     def count_children(self, node_id: int | None, stream: Stream) -> int:
         return int(self.trees[stream].child_counts[node_id]) if self.has_node(node_id) else 0
+
+
+def _list_era_rounds(era: Era, mergers: Sequence[int], account_count: int) -> Integers:
+    rounds = np.zeros(account_count, np.int64)
+    for role, group in enumerate(mergers, era.group_count):
+        rounds[create_id_array(era.groups[group])] = era.exchange.topology.get_stage(role)
+    return rounds
+
+
+def list_merge_rounds(state: ChainState) -> Integers:
+    """Return by node id the last round in which the node's group merges, or 0.
+
+    The nodes switch to an announced era in different epochs, since each switch opens a few paths.
+    """
+    latest, next_era, count = state.assignments[-1], state.next_era, len(state.accounts)
+    rounds = _list_era_rounds(latest.era, latest.mergers, count)
+    if next_era is None:
+        return rounds
+    next_rounds = _list_era_rounds(next_era, next_era.exchange.topology.list_initial_mergers(), count)
+    return np.where(next_era.start_epoch - latest.epoch <= np.arange(count) % NOTICE_EPOCHS, next_rounds, rounds)
 
 
 @dataclass(frozen=True)
@@ -104,5 +128,5 @@ def _create_cached_trees(key: _CacheKey) -> BroadcastTrees:
     state, rate = key.state, key.planned_bytes_per_second
     absent_nodes = [node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT]
     classes, shares = state.profiles.reachability, state.profiles.uplink_bytes_per_second / rate
-    keys = draw_tree_keys(state, "broadcast")
-    return BroadcastTrees(state.registry, classes, shares, keys, get_aggregators(state, rate), absent_nodes)
+    keys, aggregators = draw_tree_keys(state, "broadcast"), get_aggregators(state, rate)
+    return BroadcastTrees(state.registry, classes, shares, keys, aggregators, absent_nodes, list_merge_rounds(state))
