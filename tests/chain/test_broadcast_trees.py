@@ -1,8 +1,19 @@
+import itertools
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
-from loom_mesh.chain.broadcast_trees import CONSENSUS_SHAPE, OPERATION_SHAPE, BroadcastTrees, Stream
+from loom_mesh.chain.broadcast_trees import (
+    CONSENSUS_SHAPE,
+    OPERATION_SHAPE,
+    BroadcastTrees,
+    Stream,
+    list_second_mergers,
+)
+from loom_mesh.chain.eras import NOTICE_EPOCHS
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels
+from loom_mesh.chain.topology import Topology
 
 NODE_COUNT = 4000
 GENERATOR = np.random.default_rng(0)
@@ -60,3 +71,29 @@ def test_churn_changes_few_edges(stream):
 def test_absent_nodes_relay_nothing():
     roots = [root for tree in create_trees().trees for root in tree.roots]
     assert not any(tree.child_counts[roots].any() for tree in create_trees(absent_nodes=roots).trees)
+
+
+def test_mergers_of_a_second_round_relay_few_operations():
+    mergers = np.arange(1, NODE_COUNT, 16)
+    trees = BroadcastTrees(range(NODE_COUNT), CLASSES, SHARES, KEYS, AGGREGATORS, (), mergers)
+    counts, usual_counts = (item.trees[Stream.OPERATIONS].child_counts[mergers] for item in (trees, create_trees()))
+    assert np.sum(counts >= 2) < np.sum(usual_counts >= 2) / 2
+    assert list_edges(trees, Stream.CONSENSUS) == list_edges(create_trees(), Stream.CONSENSUS)
+
+
+def test_mergers_of_an_announced_era_replace_the_current_ones_gradually():
+    topology = Topology(group_count=64, slice_count=4, row_count=7)
+
+    def create_era(start_epoch):
+        groups = np.array_split(np.random.default_rng(start_epoch).permutation(NODE_COUNT), topology.group_count)
+        exchange = SimpleNamespace(topology=topology)
+        return SimpleNamespace(start_epoch=start_epoch, groups=groups, group_count=len(groups), exchange=exchange)
+
+    def list_mergers(epoch):
+        era, next_era = (create_era(1), create_era(129)) if epoch < 129 else (create_era(129), None)
+        assignment = SimpleNamespace(epoch=epoch, era=era, mergers=topology.list_initial_mergers())
+        return set(list_second_mergers(SimpleNamespace(assignments=[assignment], next_era=next_era)))
+
+    steps = list(map(list_mergers, range(129 - NOTICE_EPOCHS, 130)))
+    assert [steps[0], steps[-1]] == [set(np.concatenate(create_era(start).groups[28:32])) for start in (1, 129)]
+    assert max(len(first ^ second) for first, second in itertools.pairwise(steps)) < len(steps[0]) / 4
