@@ -25,7 +25,7 @@ from loom_mesh.chain.records import COMMITMENT_BYTES, Block, BlockContent, list_
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.vote_tree import get_aggregators
 from loom_mesh.exchange.service import Exchange
-from loom_mesh.exchange.streams import get_part_account, is_output_stream
+from loom_mesh.exchange.streams import is_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Priority
@@ -125,11 +125,10 @@ class ModelledNode:
         model, message = self.model, effect.message
         byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(message)), model.plan.datagram_bytes)
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
-        account = get_part_account(message.key, self.state) if is_part else TrafficAccount.FINALITY
         for item in effect.receivers:
             receiver = model.nodes[item] if isinstance(item, int) else model.nodes_by_key[item.transport_key]
             is_skipped = receiver is self or (
-                is_part and self.is_throttled(receiver.host.settings.key.transport_key, account)
+                is_part and self.is_throttled(receiver.host.settings.key.transport_key, TrafficAccount.BLOCK_DATA)
             )
             if not is_skipped and (effect.is_charged or self.budget.try_spend(effect.account, byte_count)):
                 self.queue_bytes(byte_count, effect.priority, effect.tag, receiver, message)

@@ -12,7 +12,9 @@ from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.exchange.attestation import RoleVoter
 from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import is_output_stream
+from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint, classify_payload
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -92,6 +94,25 @@ def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after
             assert times["locked", epoch - 2].get(index, 0) <= release_time
         is_early.append(release_time < times["locked", epoch - 2].get(index, 0))
     assert statistics.fmean(is_early) > 0.5
+
+
+def test_merger_without_bytes_for_optional_uploads_receives_sketches_three_blocks_ahead(monkeypatch):
+    find_account, handle_message, leads = TrafficBudget.find_closed_account, Exchange.handle_message, []
+
+    def record_lead(exchange, sender, message):
+        if isinstance(message, Chunk) and is_output_stream(message.key.stream):
+            leads.append(message.key.index - exchange._channel.local.state.epoch)
+        handle_message(exchange, sender, message)
+
+    def count_early_parts():
+        leads.clear()
+        run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
+        return leads.count(3)
+
+    monkeypatch.setattr(Exchange, "handle_message", record_lead)
+    usual_count, account = count_early_parts(), TrafficAccount.EXCHANGE
+    monkeypatch.setattr(TrafficBudget, "find_closed_account", lambda budget: find_account(budget) or account)
+    assert count_early_parts() > 0.8 * usual_count > 0
 
 
 @pytest.mark.slow

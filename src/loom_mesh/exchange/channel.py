@@ -18,7 +18,6 @@ from loom_mesh.exchange.peers import BACKUP_COUNT, PeerSelector
 from loom_mesh.exchange.streams import (
     Route,
     get_output_stream,
-    get_part_account,
     is_attestation_stream,
     is_merged_stream,
     is_output_stream,
@@ -43,6 +42,7 @@ OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long on
 EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
 SUBSTITUTE_LOAD_FACTOR = 1.25
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
+PART_PRIORITIES = Priority.URGENT, Priority.BULK, Priority.PREFETCH  # By the blocks until a part is needed.
 
 
 class Channel:
@@ -56,7 +56,6 @@ class Channel:
             outbox, transport, account, self._get_peer, self._read_chunk, self._get_priority, self._count_reserved_bytes
         )
         self.server.get_push_account = self._get_account
-        self.server.get_credit_account = lambda key: get_part_account(key, self.local.state)
         self.server.get_request_priority = self._get_request_priority
         self.resolver.is_preferred_source = self._is_preferred_source
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
@@ -350,11 +349,7 @@ class Channel:
         is_merged = is_merged_stream(key.stream, self.local.state)
         is_scarce = route is not None and len(route.tree.producers) < BACKUP_COUNT
         lead = 0 if (is_merged or is_scarce) and self._is_merge_input(key.stream) else lead - (lead > 1 and is_merged)
-        return (
-            Priority.CONTROL
-            if is_attestation_stream(key.stream)
-            else Priority(min(Priority.URGENT + lead, Priority.PREFETCH))
-        )
+        return Priority.CONTROL if is_attestation_stream(key.stream) else PART_PRIORITIES[min(lead, 2)]
 
     def _get_request_priority(self, key: ChunkKey) -> Priority:
         """A repair is late already, and one of a short part delays the pushes by little."""

@@ -93,7 +93,7 @@ class InputSet:
         self._update_deadline()
 
     def resume_transfers(self) -> None:
-        """The previous epoch is final, so senders can afford what they have deferred."""
+        """A traffic window has started, so both ends can afford what they have deferred."""
         if self._start_time < math.inf:
             for output in self._missing.keys() - self._unlikely_outputs:  # The window may have had no room.
                 self.expect_output(output, min(self._channel.outbox.time(), self._half_time))

@@ -4,10 +4,8 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.tree_builder import Tree
-from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, ChunkKey
 
 Decoded = TypeVar("Decoded")
@@ -40,12 +38,6 @@ def is_output_stream(stream: int) -> bool:
 def is_merged_stream(stream: int, state: ChainState) -> bool:
     topology = state.assignments[-1].era.exchange.topology
     return stream >= get_output_stream(topology.group_count * topology.slice_count)
-
-
-def get_part_account(key: ChunkKey, state: ChainState) -> TrafficAccount:
-    """Return the account of the credit. Only a sketch that is three blocks ahead can wait for the next window."""
-    is_optional = key.index > state.epoch + DELTAS_PER_WINDOW and not is_merged_stream(key.stream, state)
-    return TrafficAccount.EXCHANGE if is_optional else TrafficAccount.BLOCK_DATA
 
 
 def decode_chunk(data: bytes, record_type: type[Decoded]) -> Decoded | None:

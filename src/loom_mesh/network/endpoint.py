@@ -165,7 +165,7 @@ class Endpoint:
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None:
         has_backlog = self.get_queued_bytes(Priority.BACKGROUND) > self.get_queued_bytes(Priority.CONTROL)
         if has_backlog and not self.budget.get_available_bytes(TrafficAccount.CONSENSUS):
-            self._pacer.drop_messages(Priority.GOSSIP)  # They were charged before the window filled.
+            self._pacer.drop_messages(Priority.URGENT)  # They were charged before the window filled.
         if session := self._sessions.get_session(transport_key):
             self._flow_control.record_message(session, account)
 

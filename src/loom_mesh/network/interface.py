@@ -57,8 +57,8 @@ class Priority(IntEnum):
     LIVENESS = 0  # Cancels this node's eviction. On a slow uplink, relayed control messages can queue for epochs.
     BROADCAST = 1  # A relay's copies. They leave together, before applying the block can delay the pacer's timer.
     CONTROL = 2
-    GOSSIP = 3  # Operations, which no vote should wait for. Those for one peer share datagrams.
-    URGENT = 4
+    URGENT = 3  # The few parts that a whole merge or subtree waits for.
+    GOSSIP = 4  # Operations, which no vote should wait for. Those for one peer share datagrams.
     BULK = 5
     PREFETCH = 6
     BACKGROUND = 7

@@ -1,7 +1,7 @@
 """The routing table: for each message, the account of its credit, and its receivers with their sender classes."""
 
 from loom_mesh.chain.records import Certificate, Kind
-from loom_mesh.exchange.streams import get_part_account, is_output_stream
+from loom_mesh.exchange.streams import is_output_stream
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, Chunk, ChunkAction, ChunkRequest
 from loom_mesh.network.interface import Peer
@@ -103,9 +103,10 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
         services.exchange.handle_message(node_id, message)
 
     def get_exchange_account(message: ChunkMessage) -> TrafficAccount | None:
+        """The parts of all epochs need the same credit. One that waited would only fill the next window."""
         is_request = isinstance(message, ChunkRequest) and message.action != ChunkAction.CANCEL
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
-        return get_part_account(message.key, services.local.state) if is_request or is_part else None
+        return TrafficAccount.BLOCK_DATA if is_request or is_part else None
 
     def handle_sync_message(peer: Peer, message: ChunkMessage) -> None:
         sync.handle_message(peer.transport_key, message, services.tickets.is_admitted(peer.transport_key))

@@ -317,7 +317,7 @@ class _NodeProcess:
             await asyncio.sleep(0.02)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_LEAVE_TIMEOUT_SECONDS):
-                while self._endpoint.get_queued_bytes(Priority.URGENT):
+                while self._endpoint.get_queued_bytes(Priority.GOSSIP):
                     await asyncio.sleep(0.02)
         if not (self._core.has_left or self._stop_requested.is_set()):  # It has finalized a further epoch meanwhile.
             await self._await_departure()

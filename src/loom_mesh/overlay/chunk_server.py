@@ -55,7 +55,6 @@ class ChunkServer(Generic[PeerId]):
         self._outbox, self._transport, self._timers = outbox, transport, Timers(outbox)
         self.get_push_account: Callable[[ChunkKey], TrafficAccount] = lambda key: account
         self.get_request_priority = get_priority
-        self.get_credit_account: Callable[[ChunkKey], TrafficAccount] = lambda key: self.get_push_account(key)
         self.estimate_size: Callable[[PeerId, ChunkKey], int | None] = self._read_size  # None: not available.
         self._get_peer, self._read_chunk, self._get_priority = get_peer, read_chunk, get_priority
         self._count_reserved_bytes = count_reserved_bytes
@@ -204,7 +203,7 @@ class ChunkServer(Generic[PeerId]):
             byte_count = estimate_wire_bytes(len(data or b""))
             available_bytes = self._transport.budget.get_available_bytes(account) - queued_bytes
             is_part = account in (TrafficAccount.BLOCK_DATA, TrafficAccount.EXCHANGE)
-            is_refused = is_part and self._transport.is_throttled(receiver.transport_key, self.get_credit_account(key))
+            is_refused = is_part and self._transport.is_throttled(receiver.transport_key, TrafficAccount.BLOCK_DATA)
             if data is None:
                 self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
             elif is_refused or byte_count + self._count_reserved_bytes(key) > available_bytes:
