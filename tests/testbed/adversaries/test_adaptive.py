@@ -33,7 +33,7 @@ def run_attack(behavior, **settings):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("is_broken", "seed"), [(False, 0), (True, 0), (False, 2), (True, 2)])
-def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, request, is_broken, seed):
+def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, is_broken, seed):
     def select_present_candidates(state):
         nodes = tuple(node_id for node_id in state.registry if node_id not in state.missed_heartbeats)
         return Roster(nodes, nodes)
@@ -47,9 +47,6 @@ def test_leaders_steer_only_a_draw_that_depends_on_heartbeats(monkeypatch, reque
         assert simulation.run_until(lambda epoch=epoch: behavior.context.state.epoch >= epoch)
         state = behavior.predict_state(behavior.alter_body(behavior.context.state.epoch + 1, ()))
         steered_count += bool(simulation.hosts[state.next_leader].adversary)
-    if is_broken and seed == 0:
-        reason = "without the rule, the attackers of this seed stop leading after 22 epochs"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert (steered_count > 23) == is_broken  # Chance gives 9 of 72, and steering about half.
     assert is_broken or list_invariants(simulation) == set()
 

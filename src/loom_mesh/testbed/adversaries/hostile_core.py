@@ -73,7 +73,10 @@ class HostileCore(NodeCore):
         )
 
     def _route_effect(self, effect: Effect) -> None:
-        if not (isinstance(effect, BodyDue) and self._is_waiting_for_parent(effect.epoch)):
+        """A late leader still signs a template. Without one, its view can fail, and it is then not drawn again."""
+        if isinstance(effect, BodyDue) and self._is_waiting_for_parent(effect.epoch):
+            self.outbox.call_later(self.local.timing.hop_seconds, functools.partial(self._route_effect, effect))
+        else:
             self._route_honest_effect(effect)
 
     def _publish_template(self, epoch: int, body_digest: bytes) -> None:
