@@ -6,34 +6,26 @@ python -m benchmarks.aggregation_latency --node-count 4000 --vote-sigma-seconds 
 """
 
 import argparse
-import functools
 import math
 import random
 import statistics
-from collections import Counter
 from types import SimpleNamespace
-
-import msgspec
 
 from loom_mesh.chain.profile_table import ProfileTableCache
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
 from loom_mesh.chain.records import Kind, Profile, Topic
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.vote_tree import VoteTree
-from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.messages import Contribution
-from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.overlay.aggregation import Aggregation
 from loom_mesh.overlay.aggregation_tree import AggregationTree
-from loom_mesh.overlay.effects import Outbox, SendMessage, StartTimer
 from loom_mesh.overlay.route_selector import RouteSelector
 from loom_mesh.overlay.timing import Timing
 from loom_mesh.testbed.hosts import draw_lognormal
-from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
+from loom_mesh.testbed.simulator.overlay_network import HomeLinkNetwork
 
 UPLINK_BYTES_PER_SECOND, UPLINK_SIGMA, MIN_UPLINK_SHARE = 1950, 0.5, 0.25
-LATENCY_SECONDS, LOSS_RATE = 0.04, 0.01
-DATAGRAM_BYTES, BULK_UTILIZATION = 1280, 0.4
+BULK_SHARE, BULK_BYTES, LOSS_RATE = 0.4, 1280, 0.01
 HOSTILE_SHARE, PUBLIC_SHARE, SYMMETRIC_SHARE = 0.1, 0.18, 0.144
 LATE_SHARE = 0.08  # These voters need a repair of the broadcast or of the delta.
 REPAIR_SECONDS = 2.0
@@ -44,8 +36,7 @@ TIMEOUT_SECONDS = 120
 
 class VotePhase:
     def __init__(self, options, seed):
-        self.options, self.random, self.scheduler = options, random.Random(seed), Scheduler()
-        self.nodes, self.clock = range(options.node_count), ProcessClock(self.scheduler)
+        self.options, self.random, self.nodes = options, random.Random(seed), range(options.node_count)
         self.rates = [
             UPLINK_BYTES_PER_SECOND * max(MIN_UPLINK_SHARE, draw_lognormal(self.random, 1, UPLINK_SIGMA))
             for _ in self.nodes
@@ -53,8 +44,18 @@ class VotePhase:
         shares = [HOSTILE_SHARE, PUBLIC_SHARE, SYMMETRIC_SHARE, 1 - HOSTILE_SHARE - PUBLIC_SHARE - SYMMETRIC_SHARE]
         classes = self.random.choices([None, PUBLIC, OUTBOUND_ONLY, PUNCHABLE], shares, k=len(self.nodes))
         hostile_nodes = [node for node in self.nodes if classes[node] is None]
-        self.silent_nodes = set(self.random.sample(hostile_nodes, round(options.silent_share * len(hostile_nodes))))
-        self.silent_nodes |= set(self.random.sample(self.nodes, round(options.stopped_share * len(self.nodes))))
+        self.network = network = HomeLinkNetwork(
+            self.rates,
+            self.deliver_message,
+            self.random,
+            bulk_share=BULK_SHARE,
+            bulk_bytes=BULK_BYTES,
+            loss_rate=LOSS_RATE,
+        )
+        network.offline_nodes.update(
+            self.random.sample(hostile_nodes, round(options.silent_share * len(hostile_nodes)))
+        )
+        network.offline_nodes.update(self.random.sample(self.nodes, round(options.stopped_share * len(self.nodes))))
         profiles = [Profile(item or PUBLIC, round(rate)) for item, rate in zip(classes, self.rates, strict=True)]
         accounts = tuple(SimpleNamespace(profile=profile) for profile in profiles)
         self.state = SimpleNamespace(
@@ -75,9 +76,7 @@ class VotePhase:
         self.tree = AggregationTree(
             vote_tree, relays, Topic(Kind.PREPARE if options.spread_seconds else Kind.COMMIT, 1)
         )
-        self.outboxes = [Outbox(self.clock.time) for _ in self.nodes]
         self.aggregations = list(map(self.create_aggregation, self.nodes))
-        self.idle_times, self.byte_counts = [0.0] * len(self.nodes), Counter()
         self.certificate, self.certificate_time = None, math.inf
 
     def create_aggregation(self, node_id):
@@ -92,7 +91,7 @@ class VotePhase:
             sign_vote=lambda *_: bytes(48),
         )
         return Aggregation(
-            self.outboxes[node_id],
+            self.network.outboxes[node_id],
             local,
             self.tree,
             RouteSelector(self.state),
@@ -103,56 +102,36 @@ class VotePhase:
 
     def handle_certificate(self, certificate):
         if self.certificate is None:
-            self.certificate, self.certificate_time = certificate, self.clock.time()
+            self.certificate, self.certificate_time = certificate, self.network.scheduler.now
             for node in self.nodes:
-                self.schedule_event(
+                self.network.schedule_event(
                     node, CERTIFICATE_SPREAD_SECONDS * self.random.random(), self.aggregations[node].close
                 )
 
-    def schedule_event(self, node_id, delay, handler, *arguments):
-        if node_id not in self.silent_nodes:
-            self.clock.call_later(delay, functools.partial(self.run_event, node_id, handler, *arguments))
-
-    def run_event(self, node_id, handler, *arguments):
-        handler(*arguments)
-        for effect in self.outboxes[node_id].take_effects():
-            if isinstance(effect, StartTimer):
-                self.schedule_event(node_id, effect.delay_seconds, effect.handle_expiry)
-            elif isinstance(effect, SendMessage):
-                for receiver in effect.receivers:
-                    if receiver != node_id:
-                        self.send_message(node_id, receiver, effect.message)
-
-    def send_message(self, sender, receiver, message):
-        byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(message)), DATAGRAM_BYTES)
-        self.byte_counts.update({sender: byte_count, receiver: byte_count})
-        now, rate, draw = self.clock.time(), self.rates[sender], self.random.random
-        if self.idle_times[sender] < now:
-            self.idle_times[sender] = now + (draw() < BULK_UTILIZATION) * draw() * DATAGRAM_BYTES / rate
-        self.idle_times[sender] += (byte_count + TransportLimits.link_overhead_bytes) / rate
-        aggregation = self.aggregations[receiver]
-        is_contribution = isinstance(message, Contribution)
-        handler = aggregation.handle_contribution if is_contribution else aggregation.handle_acknowledgement
-        if draw() > LOSS_RATE:
-            self.schedule_event(receiver, self.idle_times[sender] + LATENCY_SECONDS - now, handler, sender, message)
+    def deliver_message(self, sender, receiver, message):
+        if isinstance(message, Contribution):
+            self.aggregations[receiver].handle_contribution(sender, message)
+        else:
+            self.aggregations[receiver].handle_acknowledgement(sender, message)
 
     def measure_phase(self):
         sigma, vote_times = self.options.vote_sigma_seconds, []
-        for node in set(self.nodes) - self.silent_nodes:
+        for node in set(self.nodes) - self.network.offline_nodes:
             delay = max(0, self.random.gauss(3 * sigma, sigma))
             delay += (self.random.random() < LATE_SHARE) * REPAIR_SECONDS * (1 + self.random.expovariate(1))
             if node >= (1 - self.options.newcomer_share) * len(self.nodes):
                 delay += (self.random.random() < LATE_NEWCOMER_SHARE) * self.random.expovariate(1 / NEWCOMER_SECONDS)
             vote_times.append(delay)
-            self.schedule_event(node, delay, self.aggregations[node].cast_vote, bytes(32))
-        while self.clock.time() < min(TIMEOUT_SECONDS, self.certificate_time + 2 * CERTIFICATE_SPREAD_SECONDS):
-            self.scheduler.advance_time(1)
+            self.network.schedule_event(node, delay, self.aggregations[node].cast_vote, bytes(32))
+        while self.network.scheduler.now < min(TIMEOUT_SECONDS, self.certificate_time + 2 * CERTIFICATE_SPREAD_SECONDS):
+            self.network.scheduler.advance_time(1)
+        byte_counts = self.network.sent_bytes + self.network.received_bytes
         quorum_times = sorted(vote_times)[compute_quorum(len(self.nodes)) - 1 :]
         return {
             "latency_s": self.certificate_time - quorum_times[0] if quorum_times else math.nan,
             "bitmap_B": len(self.certificate.aggregate.signers) if self.certificate else math.nan,
-            "mean_node_B": self.byte_counts.total() / len(self.nodes),
-            "busiest_node_B": max(self.byte_counts.values()),
+            "mean_node_B": byte_counts.total() / len(self.nodes),
+            "busiest_node_B": max(byte_counts.values()),
         }
 
 

@@ -7,30 +7,24 @@ Each uplink sends one datagram at a time. A relay's first one waits for the rest
 """
 
 import argparse
-import functools
 import random
 import statistics
-from collections import Counter
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 
 from loom_mesh.chain.broadcast_trees import BroadcastTrees
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
-from loom_mesh.network.limits import TransportLimits
-from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.overlay.broadcast import Broadcast
-from loom_mesh.overlay.effects import Outbox, SendMessage, StartTimer
 from loom_mesh.overlay.timing import Timing
-from loom_mesh.testbed.simulator.scheduler import ProcessClock, Scheduler
+from loom_mesh.testbed.simulator.overlay_network import HomeLinkNetwork
 
-RATE, DATAGRAM_BYTES, BULK_BYTES, LATENCY_SECONDS = 1955, 1280, 1000, 0.04
+RATE, BULK_BYTES = 1955, 1000
 AGGREGATOR_SHARE, ORIGIN_COUNT, ORIGIN_SPREAD_SECONDS = 0.2, 3, 0.6
 CHURN_PER_EPOCH, ABSENCE_EPOCHS = 0.0011, 5
 TIMING = Timing(epoch_seconds=13, task_seconds=10, hop_seconds=0.6, uplink_bytes_per_second=RATE)
-PLAN = SimpleNamespace(body_bytes=2760, datagram_bytes=DATAGRAM_BYTES)
+PLAN = SimpleNamespace(body_bytes=2760, datagram_bytes=HomeLinkNetwork.datagram_bytes)
 
 
 class Mesh:
@@ -47,10 +41,12 @@ class Mesh:
         self.aggregators = set(self.random.sample(candidates, round(AGGREGATOR_SHARE * len(nodes))))
         self.origins = sorted(self.aggregators, key=self.rates.__getitem__)[-20:][:ORIGIN_COUNT]
         self.keys, self.stop_epochs, self.epoch = [int(2**53 * self.random.random()) for _ in nodes], {}, 0
-        self.scheduler, self.idle_times, self.full_nodes = Scheduler(), [0.0] * len(nodes), set()
-        self.clock, self.arrival_times, self.sent_bytes = ProcessClock(self.scheduler), {}, Counter()
-        self.outboxes, trees = [Outbox(self.clock.time) for _ in nodes], self.create_trees()
-        self.broadcasts = [Broadcast(self.outboxes[node], self.create_local_state(node), trees) for node in nodes]
+        links = {"bulk_share": options.bulk_share, "bulk_bytes": BULK_BYTES, "loss_rate": options.loss_rate}
+        self.network = HomeLinkNetwork(self.rates, self.deliver_message, self.random, **links)
+        self.scheduler, self.arrival_times, trees = self.network.scheduler, {}, self.create_trees()
+        self.broadcasts = [
+            Broadcast(self.network.outboxes[node], self.create_local_state(node), trees) for node in nodes
+        ]
 
     def create_trees(self):
         absent_nodes = {node for node, epoch in self.stop_epochs.items() if self.epoch >= epoch + ABSENCE_EPOCHS}
@@ -66,29 +62,6 @@ class Mesh:
         )
         return SimpleNamespace(node_id=node, timing=TIMING, plan=PLAN, key=key, state=state)
 
-    def run_event(self, node, handler, *arguments):
-        handler(*arguments)
-        for effect in self.outboxes[node].take_effects():
-            if isinstance(effect, StartTimer):
-                self.schedule_event(effect.delay_seconds, node, effect.handle_expiry)
-            elif isinstance(effect, SendMessage) and node not in self.silent_nodes and node not in self.stop_epochs:
-                self.send_message(node, effect)
-
-    def schedule_event(self, delay, *arguments):
-        self.clock.call_later(delay, functools.partial(self.run_event, *arguments))
-
-    def send_message(self, node, effect):
-        now, rate, draw = self.scheduler.now, self.rates[node], self.random.random
-        byte_count = compute_wire_bytes(len(msgspec.msgpack.encode(effect.message)), DATAGRAM_BYTES)
-        if self.idle_times[node] < now:
-            self.idle_times[node] = now + (draw() < self.options.bulk_share) * draw() * BULK_BYTES / rate
-        for receiver in () if node in self.full_nodes else effect.receivers:
-            self.idle_times[node] += (byte_count + TransportLimits.link_overhead_bytes) / rate
-            self.sent_bytes[node] += byte_count
-            if draw() >= self.options.loss_rate:
-                delay = self.idle_times[node] - now + LATENCY_SECONDS
-                self.schedule_event(delay, receiver, self.deliver_message, node, receiver, effect.message)
-
     def deliver_message(self, sender, node, message):
         if not isinstance(message, Certificate):
             self.broadcasts[node].handle_message(sender, message)
@@ -102,21 +75,23 @@ class Mesh:
     def run_epoch(self):
         """Return, for each certificate, the sorted arrival times."""
         trees, results = self.create_trees(), []
-        self.sent_bytes.clear()
-        self.full_nodes.clear()
+        self.network.sent_bytes.clear()
+        self.network.sent_messages.clear()
+        self.network.silent_nodes = {*self.silent_nodes, *self.stop_epochs}
         for node, broadcast in enumerate(self.broadcasts):
-            self.run_event(node, broadcast.handle_finalization, self.create_local_state(node), trees)
+            self.network.run_event(node, broadcast.handle_finalization, self.create_local_state(node), trees)
             if self.random.random() < CHURN_PER_EPOCH and node not in self.origins:
                 self.stop_epochs.setdefault(node, self.epoch)
         self.scheduler.advance_time(3)
         nodes = sorted(trees.relays)
-        self.full_nodes = set(self.random.sample(nodes, round(self.options.full_share * len(nodes))))
+        full_nodes = self.random.sample(nodes, round(self.options.full_share * len(nodes)))
+        self.network.silent_nodes.update(self.stop_epochs, full_nodes)
         for kind in (Kind.PREPARE, Kind.COMMIT):
             aggregate = Aggregate(bytes(self.options.certificate_bytes - 100), bytes(48))
             certificate, start_time = Certificate(Topic(kind, self.epoch + 1), bytes(32), aggregate), self.scheduler.now
             for index, node in enumerate(self.origins):
                 delay = index * ORIGIN_SPREAD_SECONDS * self.random.random()
-                self.schedule_event(delay, node, self.deliver_message, None, node, certificate)
+                self.network.schedule_event(node, delay, self.deliver_message, None, node, certificate)
             self.arrival_times = {}
             self.scheduler.advance_time(40)
             missing_count = len(self.broadcasts) - len({*self.silent_nodes, *self.stop_epochs, *self.arrival_times})
@@ -143,7 +118,7 @@ def main():
         times = mesh.run_epoch()
         if epoch >= options.first_epoch:
             results += times
-            sent_bytes += mesh.sent_bytes.values()
+            sent_bytes += mesh.network.sent_bytes.values()
     for share in (0.7, 0.9, 0.99):
         seconds = [times[int(share * len(times))] for times in results]
         print(f"{share:.0%}: mean {statistics.fmean(seconds):.2f} s, worst {max(seconds):.2f};", end=" ")
