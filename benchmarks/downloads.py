@@ -64,8 +64,8 @@ def force_snapshots():
         is_forced = self.trusted_epoch and not self.first_epoch
         return 10**8 if is_forced else estimate_saving(self, snapshot_epoch)
 
-    Ledger.estimate_skip_saving, list_sources = estimate_old_saving, SourceSelector.list_sources
-    SourceSelector.list_sources = lambda self, state, _, is_bulk: list_sources(self, state, state.epoch < 15, is_bulk)
+    Ledger.estimate_skip_saving, list_sources = estimate_old_saving, SourceSelector.list_ledger_sources
+    SourceSelector.list_ledger_sources = lambda self, state, _: list_sources(self, state, state.epoch < JOIN_EPOCH - 2)
 
 
 def reduce_spare_bytes():

@@ -14,7 +14,7 @@ from loom_mesh.overlay.effects import Outbox, SendMessage
 from loom_mesh.storage import layout
 from loom_mesh.sync import server_roles, state_download
 from loom_mesh.sync.catch_up.weights import COMPRESSED_SNAPSHOT_SHARE
-from loom_mesh.sync.history import handover, replicas
+from loom_mesh.sync.history import handover, replicas, scan
 from loom_mesh.sync.history.inventory import EpochSet
 from loom_mesh.sync.history.scarcity import REPAIR_VOTER_SHARE, find_scarce_epochs
 from loom_mesh.sync.recency.poller import NEIGHBOR_ROUND_COUNT, OVERDUE_ROUND_INTERVAL
@@ -146,6 +146,21 @@ def test_epochs_are_scarce_once_half_of_the_registry_has_lost_or_missed_them():
     scarce = find_epochs(founder, founder, state=old_state)
     assert scarce.entries == 1
     assert scarce.deltas & pruned.deltas == pruned.deltas
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "expected_counts"), [(50, (0, 0)), (47, (3, 10)), (42, (10, 22)), (34, (26, 40))]
+)
+def test_repair_begins_at_as_many_nodes_as_keep_half_of_the_registry_holders(monkeypatch, voter_count, expected_counts):
+    monkeypatch.setattr(replicas, "REPLICA_COUNT", 0)
+    archive = start_mesh(0).hosts[0].process.core.archive
+    state = archive.rules.create_initial_state()
+    founder, joined = state.accounts[0], replace(state.accounts[0], presence_epoch=30, possession_proof=b"1")
+    accounts = (founder,) * voter_count + (joined,) * (100 - voter_count)
+    state, seeds = replace(state, epoch=40, accounts=accounts, registry=tuple(range(100))), map(bytes, range(1000))
+    holdings = ((seed, scan.list_extra_deltas(archive.layout, state, seed)) for seed in seeds)
+    count = sum(bool(scan.select_scarce_holdings(archive.layout, state, *item)) for item in holdings)
+    assert expected_counts[0] <= count * (100 - voter_count) / 1000 <= expected_counts[1]
 
 
 @pytest.mark.slow

@@ -256,7 +256,7 @@ class History:
         seed = self._holder.find_seed(state)
         holdings = history_scan.list_extra_entries(self._layout, state, seed, self._ledger.first_epoch)
         holdings += history_scan.list_extra_deltas(self._layout, state, seed)
-        return history_scan.select_scarce_holdings(self._layout, state, holdings)
+        return history_scan.select_scarce_holdings(self._layout, state, seed, holdings)
 
     def _check_next_holding(self) -> None:
         if self._queue is None and (queue := self._select_queue()):

@@ -50,6 +50,11 @@ def _compute_extra_rank(layout: StorageLayout, seed: bytes, segment_start: int) 
     return (compute_rank(seed, 0) + EXTRA_HOLDER_SHARE * (segment_start // layout.draw_epochs)) % 1
 
 
+def compute_holder_quantile(layout: StorageLayout, seed: bytes, segment_start: int, is_delta: bool) -> float:
+    """Return the position of an extra holder among those of the entries or the deltas, from 0 to 1."""
+    return _compute_extra_rank(layout, seed, segment_start) / (EXTRA_HOLDER_SHARE if is_delta else ENTRY_HOLDER_SHARE)
+
+
 def is_entry_holder(layout: StorageLayout, seed: bytes, segment_start: int) -> bool:
     """Entries are small, so over a third of the registry holds them even where that exceeds the replicas."""
     return _compute_extra_rank(layout, seed, segment_start) < ENTRY_HOLDER_SHARE

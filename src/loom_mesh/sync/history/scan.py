@@ -1,6 +1,7 @@
 """Lists the old epochs that a node must hold, and finds what its store lacks of them."""
 
 import bisect
+import functools
 import itertools
 from collections.abc import Iterator
 from enum import IntEnum
@@ -17,8 +18,15 @@ from loom_mesh.sync.history.ledger_replica import (
     MissingState,
     VerifiedBatch,
 )
-from loom_mesh.sync.history.replicas import Holder, compute_rank, is_delta_holder, is_entry_holder, is_replica
-from loom_mesh.sync.history.scarcity import REPAIR_VOTER_SHARE, find_scarce_epochs
+from loom_mesh.sync.history.replicas import (
+    Holder,
+    compute_holder_quantile,
+    compute_rank,
+    is_delta_holder,
+    is_entry_holder,
+    is_replica,
+)
+from loom_mesh.sync.history.scarcity import compute_repair_share, find_scarce_epochs
 from loom_mesh.sync.streams import Stream
 
 MAX_STRIPE_EPOCHS = 32
@@ -117,14 +125,19 @@ def list_extra_deltas(layout: StorageLayout, state: ChainState, seed: bytes) -> 
     return [Holding(stripe, Content.DELTAS) for stripe in stripes]
 
 
-def select_scarce_holdings(layout: StorageLayout, state: ChainState, holdings: list[Holding]) -> list[Holding]:
+def select_scarce_holdings(
+    layout: StorageLayout, state: ChainState, seed: bytes, holdings: list[Holding]
+) -> list[Holding]:
     """Return the extra `holdings` that too few of their voters still store."""
-    scarce = find_scarce_epochs(layout, state, map(state.accounts.__getitem__, state.registry), REPAIR_VOTER_SHARE)
-    return [
-        holding
-        for holding in holdings
-        if build_epoch_mask(holding.epochs) & (scarce.deltas if holding.content >= Content.DELTAS else scarce.entries)
-    ]
+    accounts = [state.accounts[node_id] for node_id in state.registry]
+    find_epochs = functools.cache(lambda share: find_scarce_epochs(layout, state, accounts, share))
+
+    def is_scarce(holding: Holding) -> bool:
+        is_delta, start = holding.content >= Content.DELTAS, layout.find_segment_start(holding.epochs.start)
+        scarce = find_epochs(compute_repair_share(compute_holder_quantile(layout, seed, start, is_delta)))
+        return bool(build_epoch_mask(holding.epochs) & (scarce.deltas if is_delta else scarce.entries))
+
+    return list(filter(is_scarce, holdings))
 
 
 def split_holdings(layout: StorageLayout, missing: EpochSet) -> list[Holding]:

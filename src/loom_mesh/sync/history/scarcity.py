@@ -18,6 +18,14 @@ def _find_first_held_epoch(account: Account) -> int:
     return 1 + (account.presence_epoch if account.nonce or account.possession_proof else 0)
 
 
+def compute_repair_share(holder_quantile: float) -> float:
+    """Return the share of voters below which an extra holder repairs. If all began together, no download would advance.
+
+    Those that have begun keep the holders above `REPAIR_VOTER_SHARE`, with over 1.6 for each voter that is missing.
+    """
+    return REPAIR_VOTER_SHARE - holder_quantile * (REPAIR_VOTER_SHARE - HANDOVER_VOTER_SHARE)
+
+
 def find_scarce_epochs(layout: StorageLayout, state: ChainState, accounts: Iterable[Account], share: float) -> EpochSet:
     """Return the epochs that fewer of `accounts` hold than `share` of the registry, as far as the chain shows."""
     first_epochs, holder_count = sorted(map(_find_first_held_epoch, accounts)), math.ceil(share * len(state.registry))
