@@ -1,10 +1,12 @@
 import itertools
 import random
+import statistics
 from collections import Counter
 
 import pytest
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.broadcast_trees import CONSENSUS_SHAPE, OPERATION_SHAPE
 from loom_mesh.chain.byte_table import ByteTable
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import Kind, Profile, Topic
@@ -34,6 +36,13 @@ def test_every_voter_has_one_cell_and_no_node_has_many_children(create_tree_stat
     assert max(map(len, tree.roles.values())) == 1
     assert max(len(tree.list_children(node)) for node in tree.roles) <= MAX_CELL_SIZE
     assert all(can_connect(*(state.accounts[node].profile.reachability for node in edge)) for edge in list_edges(tree))
+
+
+@pytest.mark.parametrize("stride", [CONSENSUS_SHAPE.stride, OPERATION_SHAPE.stride, 1 / 4000])
+def test_every_range_spans_the_subtrees_of_the_broadcast_and_all_ages(create_tree_state, stride):
+    tree = build_tree(create_tree_state(range(4000), PUBLIC_NODES))
+    for item in (*tree.levels[2], *tree.levels[3]):
+        assert 0.4 < statistics.fmean(node * stride % 1 < 0.5 for node in item.voters) < 0.6
 
 
 def test_few_edges_change_in_any_epoch_and_most_within_a_redraw_period(create_tree_state):

@@ -45,7 +45,9 @@ MAX_MILESTONE_COUNT = 6  # The reports of a range in view 0, from all aggregator
 MAX_RECEIVED_MILESTONE_COUNT = 32  # From all children of a range.
 MAX_DISPENSABLE_SHARE = 0.1  # Of the committee.
 
-_ID_MULTIPLIER, _HASH_BITS = 0x9E3779B1, 32  # Fibonacci hashing spreads any run of ids evenly.
+# The fraction of the square root of 3 spreads any run of ids evenly. With the stride of a broadcast tree, each range
+# would be one of its subtrees, which receive the prepare certificate at different times.
+_ID_MULTIPLIER, _HASH_BITS = 0xBB67AE85, 32
 _KEY_BITS, _ID_BITS = 31, 20
 _FASTEST_RANK, _PUBLIC_RANK, _SLOW_RANK, _ROLE_RANK = (1 << _KEY_BITS + _ID_BITS + bit for bit in range(4))
 _ABSENT_RANK = 1 << 62
