@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from loom_mesh.node.network_upkeep import LOGGED_WINDOW_INTERVAL
+from loom_mesh.node.traffic_log import LOGGED_WINDOW_INTERVAL
 
 ITEM_COUNT = 16
 

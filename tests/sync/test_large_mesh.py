@@ -118,7 +118,7 @@ def test_single_polls_of_a_slow_epoch_go_to_neighbors(sent_messages):
 def test_rounds_of_an_overdue_epoch_rarely_poll_other_nodes_than_neighbors(sent_messages):
     services = start_mesh(8, node_count=12).hosts[0].process.core.services
     poller, stranger_counts = services.poller, []
-    poller.neighbors, poller._round_count, poller.is_overdue = poller.neighbors[:1], 0, True
+    poller.neighbors, poller._round_count, services.progress.is_epoch_slow = poller.neighbors[:1], 0, True
     services.progress.finalization_time -= 1.5 * services.local.timing.epoch_seconds
     for _ in range(OVERDUE_ROUND_INTERVAL):
         poller._confirmations.clear()

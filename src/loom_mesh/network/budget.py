@@ -13,7 +13,7 @@ import math
 import statistics
 from collections import Counter, deque
 from collections.abc import Callable, Hashable
-from enum import IntEnum, auto
+from enum import Enum, IntEnum, auto
 from typing import NamedTuple, Protocol
 
 from loom_mesh.chain import byte_table
@@ -43,21 +43,45 @@ class TrafficCounters(Protocol):
     def count_unsent_bytes(self) -> int: ...
 
 
+class WindowTotals(NamedTuple):
+    """The names are those of the event log. `lag` counts epochs, and the others count bytes."""
+
+    sent: int
+    received: int
+    excluded: int
+    limit: int
+    lag: int
+    exposure: int
+
+
+class _Exposure(Enum):
+    """The senders for whose next messages a level leaves room."""
+
+    NONE = auto()
+    VOTERS = auto()
+    ALL = auto()
+
+
 class _Limits(NamedTuple):
-    """Of one account. All but the first are shares of the window's limit."""
+    """Of one account. All shares but the first are of the window's limit."""
 
     reserve_share: float  # It leaves this share of the reserve for failed views.
     opening_share: float  # In an overdue window, its messages open paths until all openings have cost this much.
     guaranteed_share: float = 1.0  # Beyond it, the account gets only spare bytes...
     max_share: float = 1.0  # ...and nothing beyond this. It bounds what peers can make a node spend.
     upkeep_share: float = 0.0  # What each period of a long window adds to its level and to `max_share`.
+    credit_exposure: _Exposure = _Exposure.ALL  # At the level at which peers lose their credit.
+    spending_exposure: _Exposure = _Exposure.ALL  # At the level at which this node stops sending.
+    is_vital: bool = False  # It has no level while the node accepts all votes.
 
 
+_NONE, _VOTERS = _Exposure.NONE, _Exposure.VOTERS
 _LIMITS = {
-    TrafficAccount.FINALITY: _Limits(0.0, 0.11),
-    TrafficAccount.DECISION: _Limits(0.12, 0.11),
-    TrafficAccount.RELAYING: _Limits(0.3, 0.11),
-    TrafficAccount.CONSENSUS: _Limits(0.45, 0.065),
+    TrafficAccount.FINALITY: _Limits(0.0, 0.11, credit_exposure=_NONE, spending_exposure=_NONE, is_vital=True),
+    # The exposed votes arrive anyway, and their reports cost far less.
+    TrafficAccount.DECISION: _Limits(0.12, 0.11, credit_exposure=_VOTERS, spending_exposure=_NONE, is_vital=True),
+    TrafficAccount.RELAYING: _Limits(0.3, 0.11, credit_exposure=_VOTERS, spending_exposure=_VOTERS, is_vital=True),
+    TrafficAccount.CONSENSUS: _Limits(0.45, 0.065, is_vital=True),
     TrafficAccount.TRANSPORT: _Limits(0.45, 0.05, 0.25, 0.25, 0.03),
     TrafficAccount.POLLING: _Limits(0.55, 0.05, 0.15, 0.15, 0.015),
     TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, byte_table.OPERATION_SHARE, 0.3),
@@ -68,7 +92,7 @@ _LIMITS = {
     TrafficAccount.EXCHANGE: _Limits(1.0, 0.0),
 }
 OPENING_BYTES = 700  # At both ends of a path and at its directory node.
-VOTER_EXPOSURE_FACTOR = 1.6  # Below DECISION: the voters will send the next topic, and most of another one.
+VOTER_EXPOSURE_FACTOR = 1.6  # For `_Exposure.ALL`: the voters will send the next topic, and most of another one.
 # All further shares are of the limit.
 SLACK_SHARE = 1 / byte_table.USABLE_CAP_SHARE - 1  # From the limit to the cap.
 SPENT_SLACK_SHARE = 0.02  # See `try_spend_slack`.
@@ -105,7 +129,6 @@ class TrafficBudget:
         self._is_needed = False  # See `accept_all_votes`.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
-        self.message_bytes: Counter[tuple[str, type, TrafficAccount]] = Counter()  # For the log. By direction too.
         for account, byte_count in self._reservations.values():
             self._spent_bytes[account] += byte_count
 
@@ -160,27 +183,28 @@ class TrafficBudget:
     def count_window_bytes(self) -> int:
         return self._count_sent_bytes() + self._counters.received_bytes - self._start_received_bytes
 
-    def describe_window(self) -> dict[str, object]:
-        """`sent` and `received` are totals. What the items of `messages` leave of them is the transport's own."""
-        items = self.message_bytes.most_common()
-        return {
-            "sent": self._count_sent_bytes(),
-            "received": self._counters.received_bytes - self._start_received_bytes,
-            "excluded": self._excluded_bytes,
-            "limit": self._window_limit_bytes,
-            "lag": self.lag_epoch_count,
-            "exposure": self.voter_exposure_bytes + self.other_exposure_bytes,
-            "messages": {f"{side} {kind.__name__} {account.name}": count for (side, kind, account), count in items},
-        }
+    def get_totals(self) -> WindowTotals:
+        return WindowTotals(
+            sent=self._count_sent_bytes(),
+            received=self._counters.received_bytes - self._start_received_bytes,
+            excluded=self._excluded_bytes,
+            limit=self._window_limit_bytes,
+            lag=self.lag_epoch_count,
+            exposure=self.voter_exposure_bytes + self.other_exposure_bytes,
+        )
 
     def find_closed_account(self) -> TrafficAccount | None:
         """Return the first account for which peers get no credit. They get none for any later one either."""
         free_bytes = self._count_free_bytes() - int(REVOCATION_SHARE * self._limit_bytes)
         if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE):
             return None
-        first_account = TrafficAccount.TRANSPORT if self._accepts_all_votes() else TrafficAccount.DECISION
-        accounts = (account for account in TrafficAccount if account >= first_account)
-        return next(account for account in accounts if free_bytes <= self._get_reserve_bytes(account))
+        accepts_all_votes = self._accepts_all_votes()
+        return next(
+            account
+            for account, limits in _LIMITS.items()
+            if account is not TrafficAccount.FINALITY and not (limits.is_vital and accepts_all_votes)
+            if free_bytes <= self._get_reserve_bytes(account)
+        )
 
     def get_available_bytes(self, account: TrafficAccount) -> int:
         byte_count = self._count_regular_bytes(account)
@@ -259,12 +283,10 @@ class TrafficBudget:
 
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""
-        spent_bytes = self._spent_bytes[account]
-        if account <= TrafficAccount.CONSENSUS and self._accepts_all_votes():
+        spent_bytes, limits = self._spent_bytes[account], _LIMITS[account]
+        if limits.is_vital and self._accepts_all_votes():
             return self._window_limit_bytes - spent_bytes
-        if account is TrafficAccount.DECISION:  # The exposed votes arrive anyway, and their reports cost far less.
-            return self._count_free_bytes() - int(_LIMITS[account].reserve_share * self._view_reserve_bytes)
-        free_bytes = self._count_free_bytes() - self._get_reserve_bytes(account)
+        free_bytes = self._count_free_bytes() - self._count_level_bytes(limits.reserve_share, limits.spending_exposure)
         if account is TrafficAccount.RESYNC:
             return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
         return min(free_bytes, self._count_max_bytes(account) - spent_bytes)
@@ -282,11 +304,15 @@ class TrafficBudget:
         return int(max_bytes)
 
     def _get_reserve_bytes(self, account: TrafficAccount) -> int:
-        """Return the free bytes at the level of `account`."""
-        if not (share := _LIMITS[account].reserve_share):
-            return 0
+        """Return the free bytes at the level of the credit for `account`."""
+        return self._count_level_bytes(_LIMITS[account].reserve_share, _LIMITS[account].credit_exposure)
+
+    def _count_level_bytes(self, share: float, exposure: _Exposure) -> int:
+        """Return the free bytes at a level that leaves `share` of the reserve, and room for `exposure`."""
+        if exposure is _Exposure.NONE:
+            return int(share * self._view_reserve_bytes)
         exposure_bytes = self.voter_exposure_bytes
-        if account > TrafficAccount.RELAYING:
+        if exposure is _Exposure.ALL:
             exposure_bytes += max(self.other_exposure_bytes, int((VOTER_EXPOSURE_FACTOR - 1) * exposure_bytes))
         byte_count = _LIMITS[TrafficAccount.DECISION].reserve_share * self._view_reserve_bytes
         if not self._exceeds_cap(self._window_limit_bytes):

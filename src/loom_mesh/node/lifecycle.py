@@ -8,6 +8,7 @@ from loom_mesh.chain.records import Certificate
 from loom_mesh.membership.leaver import DepartureEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
+from loom_mesh.node.later_commits import LaterCommitReceived, LaterCommits
 from loom_mesh.node.network_upkeep import NetworkUpkeep
 from loom_mesh.node.pipeline import Pipeline
 from loom_mesh.node.registrar import Registrar
@@ -27,12 +28,14 @@ class Lifecycle:
         self, services: Services, signing: SigningGuard, registrar: Registrar, late_credit: LateCredit
     ) -> None:
         self._services, self._signing, self._registrar, self._late_credit = services, signing, registrar, late_credit
-        self._timers, self._network = Timers(services.outbox), NetworkUpkeep(services)
+        self._timers, self._later_commits = Timers(services.outbox), LaterCommits()
+        self._network = NetworkUpkeep(services, self._later_commits)
         self.finalizer = Finalizer(services, self._network, self._advance_tip)
         self._pipeline = Pipeline(services, signing, self.finalizer, late_credit)
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
         self.is_leaving = False
         services.effects.subscribe(LedgerAdvanced, self._handle_entries)
+        services.effects.subscribe(LaterCommitReceived, self._later_commits.record_commit)
         services.effects.subscribe(SnapshotLoaded, self._handle_snapshot)
         services.effects.subscribe(TipConfirmed, self._handle_confirmation)
         services.effects.subscribe(HandoverChanged, self._continue_departure)
@@ -111,7 +114,7 @@ class Lifecycle:
         services = self._services
         # After a suspension, several certificates wait in the socket's buffer, and the first looks on time.
         is_live &= self._signing.clock_jumps.take_jump_seconds() < services.local.timing.epoch_seconds / 2
-        is_live &= not self._network.has_later_commit(tip.state.epoch)
+        is_live &= not self._later_commits.has_commit_after(tip.state.epoch)
         if is_live and self._was_live:
             services.estimator.record_epoch(services.progress.count_idle_seconds(), certificate.topic.index > 0)
         services.poller.close_epoch()
@@ -129,6 +132,7 @@ class Lifecycle:
             received_bytes=services.transport.received_bytes,
             payload_bytes=services.exchange.payload_bytes,
         )
+        self._later_commits.handle_finalization(tip.state)
         self._network.handle_finalization(is_live)
         services.membership.handle_finalization(local, certificate.topic.index)
         services.tickets.local = local

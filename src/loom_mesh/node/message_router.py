@@ -84,7 +84,7 @@ class MessageRouter:
                     services.tickets.send_refusal(peer)
                 return
             services.transport.record_request(key, account := route.get_account(message))
-            services.transport.budget.message_bytes["received", type(message), account] += len(payload) + _HEADER_BYTES
+            services.traffic_log.record_message("received", message, account, len(payload) + _HEADER_BYTES)
         for receive_message in route.receivers:
             receive_message(peer, message)
 

@@ -67,7 +67,7 @@ class MessageSender:
             # A leaver still follows the views, but its copies end no epoch, so they leave the reserve.
             account = usual_account if is_voter or not is_broadcast else TrafficAccount.RETRY
             if has_credit and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
-                transport.budget.message_bytes["sent", type(effect.message), account] += byte_count
+                self._services.traffic_log.record_message("sent", effect.message, account, byte_count)
                 transport.send_message(
                     peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
                 )

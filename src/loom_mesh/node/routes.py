@@ -48,8 +48,8 @@ from loom_mesh.network.messages import (
 )
 from loom_mesh.node.consensus_accounts import get_certificate_account, get_proposal_account, get_vote_account
 from loom_mesh.node.late_credit import LateCredit
+from loom_mesh.node.later_commits import LaterCommitReceived
 from loom_mesh.node.message_router import MessageRouter, create_receiver
-from loom_mesh.node.network_upkeep import LaterCommitReceived
 from loom_mesh.node.sender_classes import SenderClasses
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard

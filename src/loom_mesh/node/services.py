@@ -23,6 +23,7 @@ from loom_mesh.node.environment import Environment, NodeSettings
 from loom_mesh.node.membership_store import MembershipStore, read_membership_log
 from loom_mesh.node.status_reporter import StatusReporter
 from loom_mesh.node.store_writer import StoreWriter
+from loom_mesh.node.traffic_log import TrafficLog
 from loom_mesh.node.trainer import TaskMeasured, Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import Outbox, StorageFailed, WriteValues
@@ -46,6 +47,7 @@ class Services:
         self.environment = environment = dataclasses.replace(environment, clock=outbox, jobs=outbox)
         rules, learner, transport = environment.rules, environment.learner, environment.transport
         self.settings, self.transport = settings, transport
+        self.traffic_log = TrafficLog(outbox, transport.budget)
         self.archive = archive = Archive(rules, environment.store)
         try:
             self.tip, has_weights = archive.read_latest_tip(learner), True

@@ -24,6 +24,10 @@ class TrafficWindow:
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
             self._budget.start_window(epoch)
 
+    def update_overdue(self) -> None:
+        """Each window starts on time, even if the tip has not advanced yet."""
+        self._budget.is_overdue = self._progress.is_epoch_slow
+
     def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int, round_seconds: float) -> None:
         """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote.
 

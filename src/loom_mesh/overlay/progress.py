@@ -24,12 +24,20 @@ class ProgressMonitor:
         self._clock, self.timing = clock, timing
         self._ledger_epoch = self._tip_epoch = epoch
         self._ledger_time = self.finalization_time = clock.time()  # When each last advanced, or the process started.
+        self.has_failed_view = False  # In the open epoch.
+        self.is_epoch_slow = False  # At the latest `record_view`, it had a failed view or had outlasted a usual one.
 
     def record_entry(self, epoch: int) -> None:
         self._ledger_epoch, self._ledger_time = epoch, self._clock.time()
 
     def record_finalization(self, epoch: int) -> None:
-        self._tip_epoch, self.finalization_time = epoch, self._clock.time()
+        self._tip_epoch, self.finalization_time, self.has_failed_view = epoch, self._clock.time(), False
+
+    def record_view(self, view: int, is_caught_up: bool) -> None:
+        """Call regularly. Neither flag holds in a catch-up or a pause, which need whatever peers they can find."""
+        is_following = is_caught_up and self.get_state() is not Progress.PAUSED
+        self.has_failed_view = is_following and view > 0
+        self.is_epoch_slow = is_following and (view > 0 or self.count_idle_seconds() > self.timing.epoch_seconds)
 
     def get_state(self) -> Progress:
         if (ledger_idle_seconds := self._clock.time() - self._ledger_time) > self.pause_seconds:

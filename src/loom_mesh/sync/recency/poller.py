@@ -72,8 +72,6 @@ class Poller:
         self._was_partitioned = False  # Until enough peers have confirmed a tip that was finalized afterwards.
         self.neighbors: list[Peer] = []  # Their paths are open, so the first rounds spare the public nodes.
         self.is_retrying_round = False  # A quorum has recently signed a timeout, so the mesh is not in a pause.
-        self.has_failed_view = False  # The peers' observations of the tip have then expired too.
-        self.is_overdue = False  # The epoch is slow, so all nodes poll at once.
         self._observed_epoch = 0
         self._round_count = 0  # Since the last finalization.
         self._planned_seconds = TimingEstimator(local.plan).estimate_timing().min_epoch_seconds
@@ -101,7 +99,7 @@ class Poller:
             self._recency.discard_initial_observation()
             self._confirmations = {key: item for key, item in self._confirmations.items() if item.epoch}
         self.update_local_state(local)
-        self._round_count, self._refused_base_epoch, self.has_failed_view = 0, None, False
+        self._round_count, self._refused_base_epoch = 0, None
         self._timers.cancel("behind")
         if local.state.epoch >= max(self._ledger.reported_epoch, self._ledger.state.epoch):
             # Peers confirm only what they have finalized. By the usual tick, a fast mesh would be ahead again.
@@ -375,7 +373,7 @@ class Poller:
             bool(is_needed)
             and not (state.is_finished or self._is_current(self._get_needed_base_epoch()))
             and self._ledger.state.epoch == state.epoch
-            and not (self.has_failed_view and state.epoch)
+            and not (self._local.progress.has_failed_view and state.epoch)  # The peers' observations have expired too.
             and not 0 < state.epoch <= self._observed_epoch  # Peers have no later observation of the same tip.
         )
 
@@ -411,12 +409,13 @@ class Poller:
             self._poll_peers(poll_count)
 
     def _get_max_round_count(self) -> int:
-        return 1 if self.is_overdue and has_many_servers(self._local.state) else MAX_ROUND_COUNT
+        """In a slow epoch, all nodes poll at once."""
+        return 1 if self._local.progress.is_epoch_slow and has_many_servers(self._local.state) else MAX_ROUND_COUNT
 
     def _spares_public_nodes(self) -> bool:
         """In a slow epoch all nodes poll and none can know of a later block, so most rounds open no path."""
         local = self._local
-        is_slow = self.is_overdue and local.progress.count_idle_seconds() > local.timing.epoch_seconds
+        is_slow = local.progress.is_epoch_slow and local.progress.count_idle_seconds() > local.timing.epoch_seconds
         return is_slow and has_many_servers(local.state) and (self._round_count + 1) % OVERDUE_ROUND_INTERVAL > 0
 
     def _poll_peers(self, count: int) -> None:
