@@ -15,6 +15,7 @@ from loom_mesh.chain.records import Kind
 from loom_mesh.chain.state import Assignment
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus.hotstuff import Consensus
+from loom_mesh.consensus.pacemaker import Pacemaker
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
@@ -202,4 +203,36 @@ def test_full_windows_finish_the_view_that_repeats_a_locked_block(monkeypatch):
     assert simulation.run_to_epoch(7)
     records = simulation.monitor.records
     assert simulation.monitor.chain[6].entry.certificate.topic.index == 2
+    assert records.violations == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("wait_seconds", "is_open"), [(80, False), (240, True)])
+def test_epoch_that_waits_long_for_its_first_leader_keeps_the_cap(monkeypatch, request, wait_seconds, is_open):
+    compute_deadline, sign_template = Pacemaker._compute_deadline, Consensus.sign_template
+    send_proposal = Consensus._send_proposal
+
+    def sign_other_template(consensus, epoch, *arguments):
+        if epoch != 7:
+            sign_template(consensus, epoch, *arguments)
+
+    def send_other_proposal(consensus, view, block):
+        if (consensus.log.epoch, view) != (7, 0):
+            send_proposal(consensus, view, block)
+
+    def extend_first_view(pacemaker):
+        is_long = (pacemaker.local.state.epoch, pacemaker.view) == (6, 0)
+        return max(compute_deadline(pacemaker), is_long * (pacemaker.local.progress.finalization_time + wait_seconds))
+
+    monkeypatch.setattr(Pacemaker, "_compute_deadline", extend_first_view)
+    monkeypatch.setattr(Consensus, "sign_template", sign_other_template)
+    monkeypatch.setattr(Consensus, "_send_proposal", send_other_proposal)
+    simulation = simulate_benchmark(128)
+    assert simulation.run_to_epoch(8)
+    chain, records = simulation.monitor.chain, simulation.monitor.records
+    assert wait_seconds < chain[7].time - chain[6].time < wait_seconds + 30
+    assert {violation.invariant for violation in records.violations} <= {"traffic"}
+    if is_open:
+        reason = "P5: a full node still pays for keepalives and first contacts"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert records.violations == []

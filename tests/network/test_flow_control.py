@@ -213,7 +213,11 @@ def test_grants_leave_after_the_event_that_starts_the_window(network, revoked_pa
     assert receiver.endpoint.sent_bytes > sent_bytes
 
 
-def test_parents_lose_their_credit_before_they_push_the_parts_of_a_second_epoch(network):
+@pytest.mark.parametrize(
+    ("window_count", "full_account", "is_revoked"),
+    [(0, TrafficAccount.BLOCK_DATA, True), (1, TrafficAccount.BLOCK_DATA, False), (1, TrafficAccount.RELAYING, True)],
+)
+def test_parents_lose_their_credit_before_they_push_their_next_parts(network, window_count, full_account, is_revoked):
     receiver, parents = network.add_host(), [network.add_host() for _ in range(12)]
     receiver.endpoint.budget.set_view_reserve(30_000)
     route_messages(receiver)
@@ -226,11 +230,14 @@ def test_parents_lose_their_credit_before_they_push_the_parts_of_a_second_epoch(
         return len(receiver.payloads)
 
     assert push_parts() == len(parents)
-    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.BLOCK_DATA)
+    for _ in range(window_count):
+        receiver.endpoint.budget.start_window(1)
+    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(full_account)
     send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
     part_count = len(receiver.payloads)
-    assert push_parts() == part_count
-    receiver.endpoint.budget.start_window(1)
+    assert push_parts() == part_count + (0 if is_revoked else len(parents))
+    part_count = len(receiver.payloads)
+    receiver.endpoint.budget.start_window(2)
     network.advance_time(2)
     assert push_parts() == part_count + len(parents)
 
@@ -257,3 +264,20 @@ def test_overdue_neighbors_behind_nat_receive_few_keepalives_and_stay_reachable(
         for sender, receiver in itertools.permutations((host, neighbor)):
             network.advance_time(seconds)
             assert is_delivered(sender, receiver, timeout_seconds=0.06, byte_count=100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P5: a new parent keeps its credit until it sends")
+def test_nearly_full_node_that_has_leased_from_new_parents_keeps_the_cap(network):
+    """A merger that lags into a new era, or has restarted in a group without reserves, is such a node."""
+    receiver, parents = network.add_host(), [network.add_host() for _ in range(12)]
+    receiver.endpoint.budget.set_view_reserve(30_000)
+    route_messages(receiver)
+    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.RELAYING)
+    for parent in parents:
+        receiver.endpoint.expect_bytes(parent.key, 1500)
+    send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
+    for parent in parents:
+        if not parent.endpoint.is_throttled(receiver.key, TrafficAccount.BLOCK_DATA):
+            parent.endpoint.send_message(receiver.peer, bytes([TrafficAccount.BLOCK_DATA]) * 1500, Priority.BULK)
+    network.advance_time(5)
+    assert count_bytes(receiver) < receiver.limits.window_limit_bytes / 0.95

@@ -33,6 +33,8 @@ class _Sender:
     closed_account: TrafficAccount | None = None  # As this node last told it.
     vote_bytes: int = 0  # Of its latest message of DECISION. The next topic will bring a similar one.
     has_voted: bool = False  # In the current window.
+    has_sent_part: bool = False
+    is_parent: bool = False  # It has sent a part in this window or the previous one, and must learn of a revocation.
     received_bytes: int = 0
     exposure_bytes: tuple[int, int] = (0, 0)  # Charged to the budget, as a voter and as another sender.
     excess_bytes: int = 0  # Received in closed accounts.
@@ -48,7 +50,8 @@ class FlowControl:
         self._clock, self._budget, self._period_seconds, self._send_grant = clock, budget, period_seconds, send_grant
         self._senders: dict[Session, _Sender] = {}
         self._window_index = budget.window_index
-        self._part_senders: dict[Session, None] = {}  # Those of this window that may still have credit for parts.
+        # The senders of parts that may still have credit for them, each with the account whose closing ends that.
+        self._parents: dict[Session, TrafficAccount] = {}
         self._requester: Session | None = None  # The sender of the datagram that is being handled.
         self._request_bytes, self._is_notice_due = 0, False
         budget.on_allowance = self._renew_grants
@@ -69,7 +72,7 @@ class FlowControl:
         self._charge_exposure(sender)
         sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
         if account in _PART_ACCOUNTS and self._request_bytes >= MIN_PART_DATAGRAM_BYTES:
-            self._part_senders[session] = None
+            sender.has_sent_part, self._parents[session] = True, TrafficAccount.BLOCK_DATA
         if closed_account and account >= closed_account and session is self._requester:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
@@ -95,17 +98,23 @@ class FlowControl:
         if self._is_notice_due and session and (sender := self._senders.get(session)):
             sender.max_excess_bytes = sender.excess_bytes + max(sender.excess_bytes // 2, MIN_EXCESS_BYTES)
             sender.notice_time = self._clock.time()
-            self._part_senders.pop(session, None)
+            self._parents.pop(session, None)
             self._send_grant(session)
-        self._revoke_part_senders()
+        self._revoke_parents()
 
-    def _revoke_part_senders(self) -> None:
-        """The parents of a merger push an epoch's parts at once, so a notice in reply to each would come too late."""
-        closed_account = self._budget.find_closed_account() if self._part_senders else None
-        if closed_account and closed_account <= TrafficAccount.BLOCK_DATA:
-            sessions, self._part_senders = self._part_senders, {}
-            for session in sessions:
-                if (self._senders[session].closed_account or TrafficAccount.EXCHANGE) > TrafficAccount.BLOCK_DATA:
+    def _revoke_parents(self) -> None:
+        """The parents of a merger push an epoch's parts at once, so a notice in reply to each would come too late.
+
+        One that has sent no part in this window keeps its credit longer, since this node's vote may need its next one.
+        """
+        if not (closed_account := self._budget.find_closed_account() if self._parents else None):
+            return
+        for session, account in list(self._parents.items()):
+            if closed_account <= account:
+                del self._parents[session]
+                sender = self._senders.setdefault(session, _Sender(TrafficAccount.BLOCK_DATA))
+                sender.is_parent, sender.last_account = True, max(sender.last_account, TrafficAccount.BLOCK_DATA)
+                if (sender.closed_account or TrafficAccount.EXCHANGE) > TrafficAccount.BLOCK_DATA:
                     self._send_grant(session)
 
     def announce_credit(self, session: Session) -> TrafficAccount | None:
@@ -129,13 +138,14 @@ class FlowControl:
     def _find_revoked_account(self, sender: _Sender) -> TrafficAccount | None:
         """A peer learns only of accounts that it uses, because each revocation costs a grant later."""
         closed_account = self._budget.find_closed_account()
-        is_active = sender.vote_bytes or sender.received_bytes > 2 * NOTICE_BYTES
+        is_active = sender.is_parent or sender.vote_bytes or sender.received_bytes > 2 * NOTICE_BYTES
         return closed_account if is_active and closed_account and closed_account <= sender.last_account else None
 
     def _renew_grants(self) -> None:
         senders = list(self._senders.items())
         if self._window_index != self._budget.window_index:
-            self._window_index, self._part_senders = self._budget.window_index, {}
+            self._window_index = self._budget.window_index
+            self._parents = {session: TrafficAccount.RELAYING for session, item in senders if item.has_sent_part}
             self._budget.voter_exposure_bytes = self._budget.other_exposure_bytes = 0
             voters = ((session, sender) for session, sender in senders if sender.has_voted)
             self._senders = {key: _Sender(TrafficAccount.DECISION, vote_bytes=item.vote_bytes) for key, item in voters}
