@@ -250,10 +250,10 @@ def test_node_that_catches_up_retries_its_paths_in_every_epoch_of_the_mesh(netwo
     (host,) = start_home_nodes(network, 1)
     paths = host.endpoint._paths
     for _ in range(600):
-        paths.try_count_retry(is_awaited=True)
+        paths.retries.try_count_retry(is_awaited=True)
         network.advance_time(1)
-    while paths.try_count_retry(is_awaited=True):
+    while paths.retries.try_count_retry(is_awaited=True):
         pass
     host.endpoint.budget.lag_epoch_count += 1
     network.advance_time(1.5)
-    assert [paths.try_count_retry(is_awaited=True) for _ in range(3)] == [True] * 3
+    assert [paths.retries.try_count_retry(is_awaited=True) for _ in range(3)] == [True] * 3

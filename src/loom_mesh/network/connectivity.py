@@ -6,9 +6,11 @@ from loom_mesh.chain.reachability import split_levels
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import pack_address
 from loom_mesh.network.directory import Directory
+from loom_mesh.network.hole_punching import handle_connect, handle_lookup_reply
 from loom_mesh.network.interface import Address, LevelName, NetworkStatus, Timer
 from loom_mesh.network.keepalives import Keepalives
 from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.lookups import DIRECTORY_NODE_COUNT
 from loom_mesh.network.neighbors import Neighbors
 from loom_mesh.network.path_messages import (
     AddressRecord,
@@ -21,7 +23,7 @@ from loom_mesh.network.path_messages import (
     RecordStored,
     Response,
 )
-from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, PathManager
+from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reachability_tester import ReachabilityTester
 from loom_mesh.network.sessions import Session
 
@@ -102,6 +104,6 @@ class Connectivity:
             case Lookup() if is_registered:
                 self._directory.handle_lookup(session, source, message)
             case LookupReply():
-                paths.handle_lookup_reply(session, message)
+                handle_lookup_reply(paths, session, message)
             case Connect():
-                paths.handle_connect(session, message)
+                handle_connect(paths, session, message)

@@ -12,8 +12,9 @@ from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
 from loom_mesh.network.keepalives import Keepalives
+from loom_mesh.network.lookups import DIRECTORY_NODE_COUNT
 from loom_mesh.network.path_messages import AddressRecord, Connect, Lookup, LookupReply, NodeAddresses, RecordStored
-from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, KEEPALIVE_SECONDS, MAX_WAIT_SECONDS, PathManager
+from loom_mesh.network.paths import KEEPALIVE_SECONDS, MAX_WAIT_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 
 REPUBLISH_SECONDS = 900.0  # A directory node that restarts loses the records of nodes that are not public.
@@ -164,7 +165,7 @@ class Directory:
     ) -> None:
         """The first node's keepalives pass any number of NATs, and preserve a router's port in a stall."""
         paths, now = self._paths, self._paths.clock.time()
-        if now >= publication.next_time and (not publication.unanswered_count or paths.try_count_retry()):
+        if now >= publication.next_time and (not publication.unanswered_count or paths.retries.try_count_retry()):
             if publication.unanswered_count > 1:
                 paths.attempt_connection(session)
             publication.next_time = now + _BACKOFF.compute_delay(paths.timeout_seconds, publication.unanswered_count)

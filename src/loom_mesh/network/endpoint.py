@@ -17,9 +17,11 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.cipher import CipherSuite
 from loom_mesh.network.congestion import CongestionController
 from loom_mesh.network.connectivity import Connectivity
+from loom_mesh.network.dispatcher import Dispatcher
 from loom_mesh.network.flow_control import FlowControl
 from loom_mesh.network.handshakes import Handshaker
 from loom_mesh.network.interface import Address, Clock, DatagramSocket, NetworkStatus, Peer, Priority
+from loom_mesh.network.introductions import Introductions
 from loom_mesh.network.key_exchange import Initiation
 from loom_mesh.network.limits import TransportLimits
 from loom_mesh.network.meter import Admission, Meter
@@ -34,7 +36,7 @@ from loom_mesh.network.path_messages import (
     PathMessage,
     Response,
 )
-from loom_mesh.network.paths import AMPLIFICATION_FACTOR, PathManager
+from loom_mesh.network.paths import PathManager
 from loom_mesh.network.reassembly import PartialMessage, Reassembler
 from loom_mesh.network.receiver import Receiver
 from loom_mesh.network.relay import MessageRelay
@@ -42,7 +44,6 @@ from loom_mesh.network.repair import RepairBuffer
 from loom_mesh.network.sessions import Session, SessionTable
 from loom_mesh.network.wire import Kind
 
-_INTRODUCTION_INTERVAL_SECONDS = 60.0  # The message may have been lost, or its receiver restarted.
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_KEEPALIVE_BYTES = 1
 _MAX_PATH_QUEUE_SECONDS = 4.0
@@ -72,7 +73,6 @@ class Endpoint:
         self._clock = clock
         self._wall_offset_seconds = wall_time - clock.time()
         self._socket = socket
-        self._introduction, self._is_account_in_doubt = b"", False
         self._on_message = on_message
         self.on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
         self._limits = limits
@@ -80,6 +80,7 @@ class Endpoint:
         self._sessions = SessionTable(
             clock, suite or CipherSuite(), address_book.key.transport_secret, address_book.run_id, find_transport_keys
         )
+        self._introductions = Introductions(clock, self._sessions, self.transport_key)
         self.budget = TrafficBudget(limits.window_limit_bytes, self)
         self._meter = Meter(clock, limits, self.budget)
         self._flow_control = FlowControl(clock, self.budget, limits.window_seconds, self._send_grant)
@@ -104,6 +105,9 @@ class Endpoint:
             self._congestion,
             self._paths,
             self._connectivity,
+        )
+        self._dispatcher = Dispatcher(
+            self, self._counters, self._meter, self._paths, self._connectivity, self._handshaker, self._receiver
         )
 
     def start(self, advertised_address: Address | None, is_outbound_only: bool) -> None:
@@ -141,7 +145,7 @@ class Endpoint:
             self.budget.record_opening()
         if self._relay.try_send_message(message):
             return
-        if introduction := self._create_introduction(session):
+        if introduction := self._introductions.create_message(session):
             self._paths.submit_message(introduction)
         self._paths.submit_message(message)
 
@@ -204,20 +208,15 @@ class Endpoint:
         return self._clock.time() - session.path.receive_time if session else math.inf
 
     def set_account_in_doubt(self, is_in_doubt: bool) -> None:
-        self._is_account_in_doubt = is_in_doubt
-
-    def _needs_introduction(self, session: Session) -> bool:
-        """A peer that has recently sent knows this node's key, even if the account has expired."""
-        is_silent = self._clock.time() - session.path.receive_time > 2 * _INTRODUCTION_INTERVAL_SECONDS
-        return (self._is_account_in_doubt and is_silent) or not self._sessions.is_registered(self.transport_key)
+        self._introductions.is_account_in_doubt = is_in_doubt
 
     def set_introduction(self, payload: bytes) -> None:
-        self._introduction = payload
+        self._introductions.payload = payload
 
     def send_introduction(self, transport_key: bytes) -> None:
-        byte_count = wire.compute_wire_bytes(len(self._introduction), self._limits.datagram_bytes)
+        byte_count = wire.compute_wire_bytes(len(self._introductions.payload), self._limits.datagram_bytes)
         if self.budget.try_spend(TrafficAccount.POLLING, byte_count):
-            self.send_message(Peer(transport_key), self._introduction, Priority.CONTROL, introduce=True)
+            self.send_message(Peer(transport_key), self._introductions.payload, Priority.CONTROL, introduce=True)
 
     def get_reachability(self) -> Reachability | None:
         return record.reachability if (record := self.address_book.own_record) else None
@@ -281,53 +280,7 @@ class Endpoint:
         self._connectivity.close()
 
     def receive_datagram(self, data: bytes, address: Address) -> None:
-        byte_count = wire.count_ip_bytes(data, address)
-        if wire.is_handshake(data):
-            if self._handshaker.handle_datagram(data, address):
-                self.received_bytes += byte_count
-            else:
-                self._counters["unauthenticated_bytes"] += byte_count
-        elif data.startswith(lookup_datagrams.MARKER):
-            self._receive_lookup_datagram(data, address, byte_count)
-        elif not wire.is_encrypted(data):
-            self._receive_plain_datagram(data, address, byte_count)
-        elif decrypted := self._sessions.decrypt_datagram(data):
-            self.received_bytes += byte_count
-            session, keys, is_registered, plaintext = decrypted
-            if is_new := not keys.is_confirmed:
-                self._handshaker.adopt_keys(session, keys, address)
-            self._receiver.receive_plaintext(session, is_registered, data, address, plaintext)
-            if is_new:
-                self._handshaker.flush_messages(session, address)
-        else:
-            self._counters["unauthenticated_bytes"] += byte_count
-            self.budget.record_undecryptable(byte_count)
-            self._handshaker.send_reset(data, address)
-
-    def _receive_lookup_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
-        if (decoded := lookup_datagrams.decode_lookup(self._sessions, data)) is None:
-            self._counters["unauthenticated_bytes"] += byte_count
-            return
-        self.received_bytes += byte_count
-        session, message = decoded
-        is_registered = self._sessions.is_registered(session.transport_key)
-        if not self._meter.try_spend_quota(session, is_registered, byte_count):
-            self.budget.exclude_dropped(byte_count)
-        elif isinstance(message, LookupReply):
-            session.path.unanswered_count = 0
-            self._paths.handle_lookup_reply(session, message)
-        elif self._receiver.admit_path_request(session, is_registered, message):
-            session.is_lookup_sessionless, session.path.credit_bytes = True, AMPLIFICATION_FACTOR * byte_count
-            self._connectivity.handle_message(session, is_registered, address, message)
-
-    def _receive_plain_datagram(self, data: bytes, address: Address, byte_count: int) -> None:
-        if session := self._connectivity.keepalives.handle_datagram(data, address):
-            self.received_bytes += byte_count
-            self._meter.count_keepalive(session, byte_count)
-        elif self._connectivity.tester.handle_dial(data, address):
-            self.received_bytes += byte_count
-        else:
-            self._counters["unauthenticated_bytes"] += byte_count
+        self._dispatcher.dispatch_datagram(data, address)
 
     def deliver_payload(self, session: Session, payload: bytes) -> None:
         if not self._relay.is_envelope(payload):
@@ -357,7 +310,7 @@ class Endpoint:
         return self.send_maintenance(session, address, Kind.HANDSHAKE, data, account) > 0
 
     def get_introduction(self, session: Session) -> bytes | None:
-        return self._introduction if session.is_key_unknown or self._needs_introduction(session) else None
+        return self._introductions.payload if session.is_key_unknown or self._introductions.is_needed(session) else None
 
     def admit_initiation(self, initiation: Initiation, byte_count: int) -> bool:
         """A ticket registers a newcomer even if a flood of new keys has spent their shared quota."""
@@ -401,7 +354,7 @@ class Endpoint:
         is_request = isinstance(message, Lookup | DialRequest | AddressRecord)
         if is_request and not self._flow_control.has_credit(session, TrafficAccount.TRANSPORT):
             return 0
-        if isinstance(message, Lookup) and (introduction := self._create_introduction(session)):
+        if isinstance(message, Lookup) and (introduction := self._introductions.create_message(session)):
             self._paths.submit_message(introduction)
         body = msgspec.msgpack.encode(message)
         account = TrafficAccount.FINALITY if isinstance(message, Grant) else TrafficAccount.TRANSPORT
@@ -472,16 +425,6 @@ class Endpoint:
         self._counters[f"sent_{kind.name.lower()}_datagrams"] += 1
         self._pacer.queue_message(message)
         return message.get_wire_bytes()
-
-    def _create_introduction(self, session: Session) -> OutboundMessage | None:
-        now = self._clock.time()
-        if not self._introduction or not self._needs_introduction(session):
-            return None
-        is_probably_known = self._sessions.is_registered(self.transport_key)  # A later block can show otherwise.
-        if now < session.introduction_time + _INTRODUCTION_INTERVAL_SECONDS * (10 if is_probably_known else 1):
-            return None
-        session.introduction_time = now
-        return OutboundMessage(session, Kind.MESSAGE, self._introduction, Priority.CONTROL, None)
 
     def _send_fragment(self, message: OutboundMessage, index: int, is_repair: bool) -> None:
         if message.kind is Kind.HANDSHAKE:

@@ -21,8 +21,9 @@ from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_address
 from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
+from loom_mesh.network.lookups import DIRECTORY_NODE_COUNT
 from loom_mesh.network.path_messages import TOKEN_BYTES, Challenge, DialRequest, NodeAddresses, Response
-from loom_mesh.network.paths import DIRECTORY_NODE_COUNT, PathManager
+from loom_mesh.network.paths import PathManager
 from loom_mesh.network.sessions import Session
 
 RETEST_SECONDS = 600.0
@@ -105,7 +106,7 @@ class ReachabilityTester:
     def record_contact(self, session: Session) -> bool:
         """A path has opened. Return whether it starts a test, as a member behind NAT that was sought as a helper."""
         key = session.transport_key
-        if self._test or not self._paths.probed_key or key in self._reporter_keys:
+        if self._test or not self._paths.lookups.probed_key or key in self._reporter_keys:
             return False
         if not self._is_remote_member(session):
             return False
@@ -222,7 +223,7 @@ class ReachabilityTester:
                 if session.transport_key in table.entries
                 or (paths.is_stalled and paths.sessions.is_registered(session.transport_key))
             ]
-        elif paths.probed_key and not family:
+        elif paths.lookups.probed_key and not family:
             members = filter(self._is_remote_member, paths.sessions)
             helpers += [(session.transport_key, address) for session in members if (address := session.path.address)]
         helpers.sort(key=lambda helper: helper[1] in test.helper_addresses)
@@ -238,7 +239,7 @@ class ReachabilityTester:
         return self._paths.is_active(session) and policy.is_permitted(address) and not policy.get_family(address)
 
     def _confirm_mapping(self, test: _Test) -> None:
-        (level, address), self._paths.probed_key = self._classify_family(test, 0), None
+        (level, address), self._paths.lookups.probed_key = self._classify_family(test, 0), None
         if address and len(test.observations[0]) > 1:
             self._punchable_host = address[0] if level == PUNCHABLE else None
         elif address and level < PUBLIC and not self._has_stable_port(address):
@@ -248,8 +249,8 @@ class ReachabilityTester:
         """Try to punch a hole to a random member behind NAT. The next tests use every such path."""
         paths, table, own_key = self._paths, self._book.get_peer_table(), self._book.key.transport_key
         keys = [key for key in table.entries if key != own_key and not table.is_public_node(key)]
-        paths.probed_key = self._random.choice(keys or [own_key])
-        if keys and (session := paths.sessions.open_session(paths.probed_key)):
+        paths.lookups.probed_key = self._random.choice(keys or [own_key])
+        if keys and (session := paths.sessions.open_session(paths.lookups.probed_key)):
             paths.attempt_connection(session)
 
     def _is_presumed_punchable(self) -> bool:
