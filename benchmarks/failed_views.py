@@ -10,6 +10,7 @@ lock        All nodes vote, but no prepare certificate forms.
 late_part   The last part of the delta reaches each node within `LATE_PART_PHASES` after its deadline.
 split       That part never reaches the leader, and reaches half of the others just before its proposal.
 late_lock   The prepare certificate reaches half of the nodes just before the next proposal, and the others after it.
+late_block  Likewise for the template.
 roots       The view's root aggregators of prepare votes acknowledge and drop them.
 Any other name is a hostile behavior of the scenario, whose attackers then lead.
 """
@@ -78,6 +79,14 @@ def defer_call(key, call):
 def sign_template(original, consensus, epoch, *arguments):
     if FAULTS.get((epoch, 0)) != "silent":
         original(consensus, epoch, *arguments)
+
+
+@wrap_method(Consensus, "accept_template")
+def accept_template(original, consensus, template):
+    if FAULTS.get((template.epoch, 0)) == "late_block":
+        defer_call((consensus.local.node_id, template.epoch, 1), functools.partial(original, consensus, template))
+    else:
+        original(consensus, template)
 
 
 @wrap_method(Consensus, "_send_proposal")
