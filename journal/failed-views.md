@@ -66,6 +66,49 @@ twelve phases gave an epoch of 53 s and a worst window of 78 kB, and five gave 4
 - **Leaders without missed heartbeats.** It saves 5 s in under 1% of the epochs, and attackers can cause misses.
 - **Never leaving a locked view.** The way out is then a timeout certificate, which costs one phase more than a repeated proposal.
 
+## Bounded delays
+
+[One epoch of 83 s](bugs/split-first-view.md) made a run of 4,000 nodes invalid. Its kind: **honest nodes hold different blocks, none can get a quorum, and each waits as long as
+for one slow block.** A node cannot see the others' votes, but it soon holds both blocks, and that now shortens its timer. At 4,000 nodes a phase is 6.3 s and the spread 8.6 s (R).
+
+| A node holds | Its view lasted (C) | Now |
+|---|---|---|
+| The template's block, and a proposal that omits a part | 41 s; 73 s with over 17% newcomers | 12.6 s. Aggregators drop the votes after 7.9 s, so that no lock races the next proposal |
+| A block, and the next view's proposal | The same | 18 s |
+| A lock, and a later proposal of another block | 31 s, and up to 22 s in the later view | 16 s for both |
+| Nothing, after a silent leader | 22 s | 16 s. The second phase was for a leader that awaits a lock |
+
+With merges, a first leader that lacks a part also waits for one more spread. The third leader no longer omits the delta after an equivocation, which says nothing about that delta.
+
+`benchmarks/failed_views.py` injects each fault. The cells are the seconds from the quorum's delta to the block, which takes about 5 s without a fault (S, one epoch each). Each of the first four rows involves another change.
+
+| Fault | Before, 260 nodes | After, 260 nodes | After, 600 nodes |
+|---|---|---|---|
+| A part arrives just after the deadline | 19.6, view 1 | 5.0, view 0 | |
+| It splits the votes although the leader has waited | 20.4 | 13.3, with that wait | 24.6, with a withholding second leader |
+| The lock races the next proposal: from those two to the block | 16.2 | 10.5 | |
+| The template races the next proposal (130 nodes, four epochs) | 11.0 to 12.6 | 10.1 to 11.9 | |
+| `censor`, `evict_honest`, `forge`, `copy_update` | | | 4.3 to 5.5, view 0 |
+| `withhold` or a stopped leader | 7.2 | 7.9 | |
+| `equivocate` | 9.8 | 10.4 | Twice: 16.9. After a silent leader: 12.0 |
+| Two silent leaders; three | 19.4; 32.7 | 19.6; 34.2, without the shorter view | Three: 32.8 |
+| The roots drop the prepare votes | 5.0 | 5.6; 9.5 on another build | |
+
+The run with the first three faults had two windows above the cap before, the worst of 88.8 kB, and 73.1 kB at most afterwards. The run of 600 nodes had 77.2 kB at most, with the other changes to the cap.
+Small meshes understate the gains, since their phases are short. **With 4,000 nodes, one, two and three silent leaders give epochs of about 35, 51 and 69 s** (C; the first is also R). 5.7% of the first views failed (R), so a run of 780 epochs has three in a
+row with a probability of 13%.
+
+**Cost.** A hostile second leader that proposes early ends a first view that needs over 18 s, and takes its block. A missing merge costs one more spread. In 1.5% of the epochs with a silent first leader, the
+second one gets its delta so much later than the third that their proposals race (C, from the real times of 63 epochs); it was under 0.1%.
+
+| Rejected | Why |
+|---|---|
+| Starting the timer of a missing template before the node's own delta | It saves up to 8.6 s in 4% of the epochs. But 5% of the blocks arrive up to 5 s after the median delta (R), and half of that saving would make a third of them race the next proposal (C). Two of 55 simulated templates were that late, because their leaders signed them only with the first parts |
+| Signing a template by a timer, which would remove those cases | It reveals a beacon value earlier than today |
+| Treating a split as an equivocation, at once | It fails the views that one block would have won, as when only the leader lacks a part |
+| The leader asks the collectors whether the merge is attested | A new message, and the race remains for an attestation that follows the reply |
+| Evidence that a third have voted in a later view | Ranges report only their best digest. The later proposal is nearly as good, and free |
+
 ## Escalation
 
 A late certificate made each voter send its status to two drawn public nodes, over new paths, and each cell whose aggregators had full windows send all its voters to two more. In a large

@@ -51,6 +51,28 @@ Those times start when 68% of the running nodes have voted, a little before a qu
 
 Wrong guess: that the levels and their uplinks were the cost. The fastest uplinks everywhere gain 0.4 s, and the schedule 0.9 s.
 
+## Ranges must be alike
+
+From block 130 of 324, the prepare votes took 5 to 7 s from the quorum's vote to the first lock, against 2.5 s before, and the commit votes still 2.2 s (R, every fifth block). It was no slow aggregator: both sets
+were slow for prepare votes, and the same set was fast whenever a late block made all nodes vote at once.
+
+Milestones assume that all ranges fill together. But a range was a block of node ids, and so a cohort. When 72% of the founders had voted, 30 to 55% of the nodes that had started within 80 epochs had (R). Their ranges missed the
+first milestone, and the founders' surplus waited for its timer of 5 s. Ranges are now blocks of *hashed* ids. The root permutes its mask, so certificates are unchanged.
+
+| Share of newcomers, of which 40% are 8 s late on average (M, four seeds) | Blocks of ids: mean, worst, s | Hashed |
+|---|---|---|
+| None | 2.14, 2.37 | 2.28, 2.40 |
+| 10% | 3.48, 4.64 | 2.38, 2.45 |
+| 15% | 3.87, 4.43 | 2.46, 2.70 |
+| 25% | 4.87, 7.46 | 2.45, 2.72 |
+
+The model explains the size of the delay, but not why it began within two blocks. Newcomers that were all 1.5 s late, my first model, gave only 2.8 s.
+
+Wrong guess: that any multiplicative hash would do. The golden ratio also positions the broadcast's relays, so each range became one of its subtrees. No model has both trees; I saw it in the code.
+The new cells also exposed that a cell with over a third of the voters and four hostile aggregators could prevent all attendances. Its test had passed because a role was redrawn. Such a range is now bypassed like the root.
+
+Not built: wider milestones, which are coarser in every epoch, and milestones learned from earlier certificates, which a hostile root could bias. Newcomers would also still have aggregated their own ranges.
+
 ## Who aggregates
 
 Public nodes had the worst windows, since they also supply symmetric NATs and newcomers. They now aggregate only the cells that need them. Nodes above 1.3 times
@@ -86,3 +108,5 @@ Every code that is small needs nearly all votes, and the last of them cost as mu
 ## What remains
 
 Of 1.7 s (M), 0.5 s are transmission and propagation, 0.55 s bulk datagrams (C), and the rest the distance between milestones. Finer ones cost the upper aggregators 3 kB per 0.3 s.
+
+Voters wait 6% of their time for the block (R). Failed views are most of it: in 57 of 60 first views, the vote followed the applied delta within 0.3 s. The others [had a late block](failed-views.md#bounded-delays).

@@ -10,7 +10,7 @@ epoch, and [one failed view gave 236 overruns](lean-overlay.md), mostly of votes
 
 ## Decision
 
-`chain/vote_tree.py` cuts the node ids into aligned blocks. Each block's own members aggregate it, one role each, by keys that change once in 256
+`chain/vote_tree.py` cuts the node ids, [later their hashes](vote-latency.md#ranges-must-be-alike), into aligned blocks. Each block's own members aggregate it, one role each, by keys that change once in 256
 epochs. `chain/vote_tree.py` and `overlay/contribution_sender.py` have the rules. With 256 nodes (S):
 
 | | Busiest node's votes, kB: before, after | From the quorum's last vote to the certificate, prepare + commit, s |
