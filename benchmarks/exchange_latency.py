@@ -19,6 +19,7 @@ from collections import Counter, defaultdict
 import msgspec
 
 from benchmarks.epoch_time import create_config, get_quantile
+from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
 from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
 from loom_mesh.chain.byte_table import VOTE_BYTES
 from loom_mesh.chain.records import COMMITMENT_BYTES, Block, BlockContent, list_merged_groups
@@ -236,9 +237,11 @@ class ExchangeModel:
         hosts = {state.find_node_id(host.settings.key.transport_key): host for host in mesh.hosts}
         self.nodes = [ModelledNode(self, node_id, hosts[node_id]) for node_id in state.registry]
         self.nodes_by_key = {node.host.settings.key.transport_key: node for node in self.nodes}
+        misses = {node: SUSPECT_MISS_COUNT for node in state.registry if self.random.random() < crashed_share}
+        state = self.states[0] = msgspec.structs.replace(state, missed_heartbeats=misses, block_hash=b"crashed")
         self._assign_roles(state)
         for node in self.nodes:
-            node.is_crashed = self.random.random() < crashed_share
+            node.is_crashed = node.node_id in misses
             node.call_later(0, functools.partial(node.handle_block, state))
         self._quorum = compute_quorum(sum(not node.is_crashed for node in self.nodes))
 
