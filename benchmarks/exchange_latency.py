@@ -177,8 +177,12 @@ class ModelledNode:
         self.exchange.open_epochs()
         self.budget.role_bytes = count_role_bytes(local, self.exchange.epochs[state.epoch + 1])
         self.budget.other_exposure_bytes = EXPOSURE_BYTES
+        self.call_later(model.epoch_seconds, functools.partial(self._mark_overdue, state))
         self._try_vote()
         self.start_task()
+
+    def _mark_overdue(self, state):
+        self.budget.is_overdue |= state is self.state
 
     def _relay_operation(self, upkeep_bytes):
         self.relay_broadcast(OPERATION_BYTES, self.model.operation_children[self.node_id], Priority.GOSSIP)

@@ -13,9 +13,9 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.exchange.attestation import RoleVoter
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.service import Exchange
-from loom_mesh.exchange.streams import is_output_stream
+from loom_mesh.exchange.streams import get_output_stream, is_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
-from loom_mesh.network.chunks import Chunk
+from loom_mesh.network.chunks import Chunk, ChunkKey
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint, classify_payload
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -113,6 +113,22 @@ def test_merger_without_bytes_for_optional_uploads_receives_sketches_three_block
     usual_count, account = count_early_parts(), TrafficAccount.EXCHANGE
     monkeypatch.setattr(TrafficBudget, "find_closed_account", lambda budget: find_account(budget) or account)
     assert count_early_parts() > 0.8 * usual_count > 0
+
+
+@pytest.mark.parametrize(
+    ("usual_epoch_count", "view", "is_funded"), [(1.1, 0, True), (1.6, 0, False), (0.5, 1, False), (1.1, 1, False)]
+)
+def test_later_parts_lose_their_funding_only_after_a_failed_view_or_in_a_long_epoch(usual_epoch_count, view, is_funded):
+    simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=6))
+    exchange = simulation.hosts[0].process.core.exchange
+    channel, latest = exchange._channel, exchange.epochs[max(exchange.epochs)]
+    output = latest.assignment.era.exchange.topology.delta_outputs[0]
+    channel.start_window(channel.local.plan.traffic_cap_bytes)
+    channel.finalization_time = channel.outbox.time() - usual_epoch_count * channel.local.timing.epoch_seconds
+    channel._transport.budget.is_overdue = True
+    exchange.handle_view(view)
+    account = channel.server.get_push_account(ChunkKey(get_output_stream(output), channel.local.state.epoch + 2))
+    assert account is (TrafficAccount.BLOCK_DATA if is_funded else TrafficAccount.EXCHANGE)
 
 
 @pytest.mark.slow

@@ -61,6 +61,7 @@ class Channel:
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
+        self.has_failed_view = False  # Since then.
         self._start_epoch = local.state.epoch  # Of this process.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
@@ -119,7 +120,11 @@ class Channel:
         return window_bytes <= self.local.plan.optional_traffic_bytes
 
     def is_overdue(self) -> bool:
-        return self._transport.budget.is_overdue
+        """Half of the healthy epochs outlast the usual one, and the next delta travels in their last seconds."""
+        return self._transport.budget.is_overdue and (self.has_failed_view or self._is_epoch_long())
+
+    def _is_epoch_long(self) -> bool:
+        return self.outbox.time() - self.finalization_time > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
 
     def must_merge(self, assignment: Assignment, schedule: TrafficSchedule) -> bool:
         """A reserve merges until the era ends, once absent members need it or a block has lacked its group's merge."""
@@ -299,10 +304,7 @@ class Channel:
 
     def _is_preferred_source(self, node_id: int) -> bool:
         """A healthy epoch opens no path."""
-        elapsed_seconds = self.outbox.time() - self.finalization_time
-        return (
-            self.peers.is_connected(node_id) or elapsed_seconds > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
-        )
+        return self.peers.is_connected(node_id) or self._is_epoch_long()
 
     def _is_among_first(self, route: Route, count: int) -> bool:
         """If all nodes asked the few sources of a missing chunk, the new paths alone would exceed their cap."""

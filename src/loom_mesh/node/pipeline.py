@@ -39,6 +39,7 @@ class Pipeline:
         effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
         effects.subscribe(WriteVoteLog, self._write_vote_log)
         effects.subscribe(ViewEntered, lambda effect: self._membership.handle_view(effect.view))
+        effects.subscribe(ViewEntered, lambda effect: self._exchange.handle_view(effect.view))
         effects.subscribe(SubmitOperation, lambda effect: self._membership.submit_operations([effect.operation]))
 
     def open_epoch(self) -> None:
