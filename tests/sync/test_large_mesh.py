@@ -13,6 +13,7 @@ from loom_mesh.network.messages import CustodyQuery, Poll
 from loom_mesh.overlay.effects import Outbox, SendMessage
 from loom_mesh.storage import layout
 from loom_mesh.sync import server_roles, state_download
+from loom_mesh.sync.catch_up.server import MAX_SHORTAGE_COUNT, STARVED_WINDOW_COUNT
 from loom_mesh.sync.catch_up.weights import COMPRESSED_SNAPSHOT_SHARE
 from loom_mesh.sync.history import handover, replicas, scan
 from loom_mesh.sync.history.inventory import EpochSet
@@ -66,6 +67,22 @@ def test_quota_of_a_voter_ends_at_a_server_whose_usual_window_is_full(
     sent_messages.clear()
     server.core.services.sync.handle_message(voter.endpoint.transport_key, ChunkRequest(key, ChunkAction.SEND), True)
     assert any(isinstance(item.message, Chunk) for item in sent_messages) == is_served
+
+
+def test_busy_server_gives_its_quota_only_to_a_download_that_has_long_waited(monkeypatch, sent_messages):
+    simulation = start_mesh(8)
+    server, peer, key = simulation.hosts[0].process, bytes(range(32)), ChunkKey(Stream.ENTRY, 1)
+    monkeypatch.setattr(server.endpoint.budget, "count_spare_bytes", lambda: 0)
+    assert simulation.run_to_epoch(8 + MAX_SHORTAGE_COUNT)
+    sent_messages.clear()
+    served_indices = []
+    for index in range(STARVED_WINDOW_COUNT + 2):
+        server.core.services.sync.handle_message(peer, ChunkRequest(key, ChunkAction.SEND), True)
+        served_indices += [index] * any(
+            item.message.key == key for item in sent_messages if type(item.message) is Chunk
+        )
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 1)
+    assert min(served_indices) >= STARVED_WINDOW_COUNT - 1
 
 
 def test_idle_server_gives_a_download_all_of_its_spare_bytes(monkeypatch, sent_messages):

@@ -31,6 +31,7 @@ NODES_PER_ADMISSION = 32  # A smaller mesh cannot feed two downloads faster than
 MAX_DOWNLOAD_COUNT = 256
 IDLE_TIMEOUT_WINDOWS = 3  # An admitted download that sends no request for this long yields its slot.
 RETENTION_WINDOWS = 32  # Of an idle download's rank, and of its snapshot.
+STARVED_WINDOW_COUNT = 24  # Idle servers end a usual download sooner. Only a longer one gets a busy server's quota.
 MIN_LIMITED_SERVER_COUNT = 3  # Fewer public nodes serve as much as their budgets allow.
 MAX_SCARCE_PUBLIC_SHARE = 1 / 3
 LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registered nodes.
@@ -61,6 +62,7 @@ DOWNLOAD_USAGE_DECAY = 1 / 256
 class _Download:
     start_index: int  # The snapshot interval of its first request, on which servers mostly agree.
     key: ChunkKey  # The next window offers it.
+    window_count: int = 0
     idle_window_count: int = 0
     is_repair: bool = False
 
@@ -126,6 +128,7 @@ class SyncServer:
         self._lagging_peers -= Counter(self._lagging_peers.keys())
         admitted = self._list_admitted_peers()
         for peer, download in list(self._downloads.items()):
+            download.window_count += 1
             download.idle_window_count += peer in admitted or download.idle_window_count >= IDLE_TIMEOUT_WINDOWS
             if self._get_rank(peer)[0]:  # The decay must not return it to the front.
                 download.start_index = state.epoch // layout.state_interval_epochs
@@ -319,7 +322,7 @@ class SyncServer:
         if size is None or (self._is_overdue() and not is_voter):
             return None
         if self._serves_only_spare_bytes():
-            if (self.is_busy and not is_voter) or size > self._count_spare_bytes(peer, is_voter):
+            if (self.is_busy and not is_voter) or size > self._count_spare_bytes(peer, key):
                 return None
         elif self.is_busy and not (self._is_urgent(peer, key) or budget.is_extended() or self._state.is_finished):
             return None
@@ -342,9 +345,11 @@ class SyncServer:
         is_running = not (self._state.is_finished or self._transport.budget.is_extended())
         return is_running and has_many_servers(self._state)
 
-    def _count_spare_bytes(self, peer: bytes, is_voter: bool) -> int:
+    def _count_spare_bytes(self, peer: bytes, key: ChunkKey) -> int:
         """A quota raises the expected size of the window by at most `urgent_sync_bytes`, so a full node has none."""
-        has_quota = is_voter or self._min_quota_bytes > 0 or self._reaches_only_public_nodes(peer)
+        is_starved = peer in self._downloads and self._downloads[peer].window_count >= STARVED_WINDOW_COUNT
+        has_quota = self._min_quota_bytes > 0 or self._reaches_only_public_nodes(peer)
+        has_quota = self._is_voter_request(peer, key) or (has_quota and (is_starved or self._bypasses_order(peer, key)))
         quota_bytes = has_quota * self._archive.rules.genesis.plan.urgent_sync_bytes
         return self._transport.budget.count_spare_bytes() + quota_bytes - self.unmeasured_bytes
 
