@@ -33,6 +33,9 @@ before an eviction. Starting at two misses would shorten them. Default blocks ta
 | Leaders count the oldest attendance first | It gains nothing for attendances that never arrive, as when one set of roots is hostile. The queue also delays the cancellation of misses |
 | Several attendances count in one block, or one counts for the epochs since the previous | A hostile leader then supplies two or three misses, so far fewer of them evict an honest node |
 
+**Result.** In the next real run (`64f0ea3`, 61 blocks, with a power loss and a kill of a tenth of the nodes), the first eviction came in block 18. All 114 came 15 to 19 blocks after the epoch of the
+first miss, and the check passed (R).
+
 **Limits.** If attendances reached 60% of the blocks independently at random, 2% of the evictions would take over 24 blocks, against 39% before (C). The real ones are more regular.
 A node that stops before its `Join` is final has its first miss three blocks later. A `Presence` that it sent before its stop still cancels its misses.
 
@@ -66,3 +69,7 @@ I had hoped to drop the last row. But a node that was down for six epochs collec
 Of a `Join`, 288 of 324 bytes are two keys and three signatures. Together, about 0.3 of the 16 to 23 kB that a node sends could go (C), so nothing was changed.
 
 Bodies did not delay the votes. Although 50 to 99% of the nodes requested a part of each, the prepare votes followed the delta within 0.3 s in 57 of 60 blocks (R). Their cost is the relays' uplinks.
+
+**Open.** The roots admit one body of operations per epoch without counting their headers. With many presences that is 6 kB on the wire, and three copies exceed a relay's guarantee of 12.4 kB.
+After the kill of a tenth, a mean node received 9.6 kB of operations and sent 4.4 kB of repairs (R). Counting the headers would end that, but steady churn and credit already need 82% of such a quota (C),
+and no run was left to test it. With 400 forgers, 41 of the 158 proofs of a false result in those full bodies banned nobody, nearly all because they had just expired (R).
