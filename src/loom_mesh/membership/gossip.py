@@ -136,12 +136,13 @@ class OperationGossip:
         self._routine_bytes = self._surplus_request_count = 0
         self._finalization_time = outbox.time()
         self.has_failed_view = False  # In the open epoch. Full relays may then have dropped its operations.
+        self.has_failed_block = False  # Likewise. Nodes may have lacked its operations, and cannot afford a repair.
         self.routine_rate = RoutineRate(local.plan.body_bytes)
 
     def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
         self._local, now = local, self._outbox.time()
-        self._finalization_time, self.has_failed_view = now, False
+        self._finalization_time, self.has_failed_view, self.has_failed_block = now, False, False
         self.routine_rate.record_epoch(self._routine_bytes, self._quotas.count_bytes(), len(local.state.registry))
         self._quotas = Quotas(local.plan.body_bytes)
         if has_failed_round:
@@ -185,8 +186,17 @@ class OperationGossip:
         """Return the credit periods after the named bodies and the forwarded operations."""
         return self._get_pending().editor.credit_periods
 
+    def list_nameable_operations(self) -> list[Operation]:
+        """Return those for which an id in the outline suffices."""
+        return self.list_spread_operations() + self._list_named_operations()
+
+    def _list_named_operations(self) -> list[Operation]:
+        return [] if self._must_inline_body() else self._broadcast.bodies.list_named_operations()
+
     def list_spread_operations(self) -> list[Operation]:
         """Return those that nearly all nodes hold. The urgent ones travel faster, and in a small mesh never wait."""
+        if self._must_inline_body():
+            return []
         timing, is_small, now = self._local.timing, needs_prompt_credit(self._local.state), self._outbox.time()
         max_age = (PROMPT_SPREAD_EPOCHS if is_small else MAX_SPREAD_EPOCHS) * timing.epoch_seconds
         age = min(max_age, 2 * self._get_phase_seconds())
@@ -196,17 +206,23 @@ class OperationGossip:
         items = self._forwarded.values()
         return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]
 
+    def _must_inline_body(self) -> bool:
+        """A backlog that full relays have dropped would otherwise fail every view, and outlast each default block."""
+        return self.has_failed_block and not needs_prompt_credit(self._local.state)
+
     def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
         """An operation that has not spread yet lengthens the outline, which only a few are worth."""
         pool, spread, timing = self._collect_waiting(state), self.list_spread_operations(), self._local.timing
+        must_inline = self._must_inline_body()
         for operation_id, item in self._forwarded.items():
-            is_suspect = item.is_urgent and classify_operation(state, item.operation) == SUSPECT_CLASS
-            if is_suspect or _is_overdue_receipt(state, item.operation):
+            is_due = item.is_urgent and (must_inline or classify_operation(state, item.operation) == SUSPECT_CLASS)
+            if is_due or _is_overdue_receipt(state, item.operation):
                 pool.add_operation(operation_id, item.operation)  # It is verified, so no sender answers for it.
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
-        spread += self._broadcast.bodies.list_named_operations()  # Their block may have failed.
+        spread += self._list_named_operations()  # Their block may have failed.
         inline_bytes = MAX_INLINE_HOPS * timing.hop_seconds * timing.uplink_bytes_per_second
+        inline_bytes += must_inline * len(state.registry) / 8  # For the bitmap of an attendance.
         return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
 
     def select_held_operations(self, state: ChainState) -> Body:

@@ -86,6 +86,9 @@ class BodyTransfer:
     def has_outline(self, digest: bytes) -> bool:
         return any(item.digest == digest for item in self._bodies.values())
 
+    def has_earlier_outline(self, epoch: int, view: int) -> bool:
+        return any(item.epoch == epoch and item.view < view for item in self._bodies.values())
+
     def get_outline(self, digest: bytes) -> Outline:
         """Return an empty one for a body that this node lacks. Its block is then locked, and can be downloaded."""
         return next((item.outline for item in self._list_complete_bodies(digest)), ())
@@ -98,7 +101,7 @@ class BodyTransfer:
         for item in self._bodies.values():
             if (item.epoch, item.view) == (epoch, view) and item.body is not None:
                 return item.body
-        body, known = select_body(epoch), {*self.list_spread_operations(), *self.list_named_operations()}
+        body, known = select_body(epoch), set(self.list_spread_operations())
         digest = hash_body(body)
         outline = tuple(derive_operation_id(item, digest) if item in known else item for item in body)
         self.add_outline(epoch, view, digest, outline, None)
