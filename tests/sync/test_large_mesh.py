@@ -13,7 +13,7 @@ from loom_mesh.network.messages import CustodyQuery, Poll
 from loom_mesh.overlay.effects import Outbox, SendMessage
 from loom_mesh.storage import layout
 from loom_mesh.sync import server_roles, state_download
-from loom_mesh.sync.catch_up.server import MAX_SHORTAGE_COUNT, STARVED_WINDOW_COUNT
+from loom_mesh.sync.catch_up.server import MAX_SHORTAGE_COUNT, STARVED_EPOCH_COUNT
 from loom_mesh.sync.catch_up.weights import COMPRESSED_SNAPSHOT_SHARE
 from loom_mesh.sync.history import handover, replicas, scan
 from loom_mesh.sync.history.inventory import EpochSet
@@ -76,13 +76,29 @@ def test_busy_server_gives_its_quota_only_to_a_download_that_has_long_waited(mon
     assert simulation.run_to_epoch(8 + MAX_SHORTAGE_COUNT)
     sent_messages.clear()
     served_indices = []
-    for index in range(STARVED_WINDOW_COUNT + 2):
+    for index in range(STARVED_EPOCH_COUNT + 2):
         server.core.services.sync.handle_message(peer, ChunkRequest(key, ChunkAction.SEND), True)
         served_indices += [index] * any(
             item.message.key == key for item in sent_messages if type(item.message) is Chunk
         )
         assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 1)
-    assert min(served_indices) >= STARVED_WINDOW_COUNT - 1
+    assert min(served_indices) >= STARVED_EPOCH_COUNT - 1
+
+
+def test_server_defers_downloads_in_the_epoch_after_an_overdue_one(sent_messages):
+    simulation = start_mesh(8)
+    sync, request = (
+        simulation.hosts[0].process.core.services.sync,
+        ChunkRequest(ChunkKey(Stream.ENTRY, 1), ChunkAction.SEND),
+    )
+    assert simulation.run_until(lambda: sync.server._state is simulation.monitor.latest_state)
+    sync.server.start_window(sync.server._state, 1.0, 100_000)
+    for is_served in (False, True):
+        state = sync.server._state
+        assert simulation.run_until(lambda state=state: sync.server._state is not state)
+        sent_messages.clear()
+        sync.handle_message(bytes(range(32)), request, True)
+        assert any(isinstance(item.message, Chunk) for item in sent_messages) == is_served
 
 
 def test_idle_server_gives_a_download_all_of_its_spare_bytes(monkeypatch, sent_messages):

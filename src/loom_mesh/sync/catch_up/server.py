@@ -31,7 +31,7 @@ NODES_PER_ADMISSION = 32  # A smaller mesh cannot feed two downloads faster than
 MAX_DOWNLOAD_COUNT = 256
 IDLE_TIMEOUT_WINDOWS = 3  # An admitted download that sends no request for this long yields its slot.
 RETENTION_WINDOWS = 32  # Of an idle download's rank, and of its snapshot.
-STARVED_WINDOW_COUNT = 24  # Idle servers end a usual download sooner. Only a longer one gets a busy server's quota.
+STARVED_EPOCH_COUNT = 24  # Idle servers end a usual download sooner. Only a longer one gets a busy server's quota.
 MIN_LIMITED_SERVER_COUNT = 3  # Fewer public nodes serve as much as their budgets allow.
 MAX_SCARCE_PUBLIC_SHARE = 1 / 3
 LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registered nodes.
@@ -62,7 +62,7 @@ DOWNLOAD_USAGE_DECAY = 1 / 256
 class _Download:
     start_index: int  # The snapshot interval of its first request, on which servers mostly agree.
     key: ChunkKey  # The next window offers it.
-    window_count: int = 0
+    epoch_count: int = 0
     idle_window_count: int = 0
     is_repair: bool = False
 
@@ -85,6 +85,7 @@ class SyncServer:
         self._voter_bytes: Counter[bytes] = Counter()
         self._copy_counts: Counter[tuple[bytes, bytes | ChunkKey]] = Counter()  # By peer, and digest or key.
         self._window_bytes = self._urgent_voter_bytes = self._overdue_count = 0
+        self._follows_overdue_window = False
         self._epoch_bytes = 0  # Served since the latest block, entries included.
         self._lagging_peers: Counter[bytes] = Counter()  # They lack too much to vote. With the remaining windows.
         self._snapshot_pins: dict[int, int] = {}  # By epoch, the remaining windows.
@@ -101,6 +102,7 @@ class SyncServer:
     def start_window(self, state: ChainState, epoch_seconds: float, checkpoint_bytes: int) -> None:
         was_overdue = self._is_overdue()
         is_overdue = state is self._state and not state.is_finished and state.epoch > 0
+        self._follows_overdue_window = self._overdue_count > 0
         self._overdue_count, self._window_bytes = (self._overdue_count + 1) * is_overdue, 0
         self._epoch_bytes *= is_overdue
         self._state, layout = state, self._archive.layout
@@ -128,7 +130,7 @@ class SyncServer:
         self._lagging_peers -= Counter(self._lagging_peers.keys())
         admitted = self._list_admitted_peers()
         for peer, download in list(self._downloads.items()):
-            download.window_count += 1
+            download.epoch_count += not is_overdue
             download.idle_window_count += peer in admitted or download.idle_window_count >= IDLE_TIMEOUT_WINDOWS
             if self._get_rank(peer)[0]:  # The decay must not return it to the front.
                 download.start_index = state.epoch // layout.state_interval_epochs
@@ -347,9 +349,12 @@ class SyncServer:
 
     def _count_spare_bytes(self, peer: bytes, key: ChunkKey) -> int:
         """A quota raises the expected size of the window by at most `urgent_sync_bytes`, so a full node has none."""
-        is_starved = peer in self._downloads and self._downloads[peer].window_count >= STARVED_WINDOW_COUNT
+        is_starved = peer in self._downloads and self._downloads[peer].epoch_count >= STARVED_EPOCH_COUNT
+        has_priority = is_starved or self._bypasses_order(peer, key)
+        if self._follows_overdue_window and not has_priority:  # The next epoch may fail too, and then needs all bytes.
+            return 0
         has_quota = self._min_quota_bytes > 0 or self._reaches_only_public_nodes(peer)
-        has_quota = self._is_voter_request(peer, key) or (has_quota and (is_starved or self._bypasses_order(peer, key)))
+        has_quota = self._is_voter_request(peer, key) or (has_quota and has_priority)
         quota_bytes = has_quota * self._archive.rules.genesis.plan.urgent_sync_bytes
         return self._transport.budget.count_spare_bytes() + quota_bytes - self.unmeasured_bytes
 
