@@ -227,3 +227,11 @@ def test_aggregator_reports_the_votes_that_arrive_after_their_revocation(budget,
     assert budget.find_closed_account() is TrafficAccount.DECISION
     assert budget.get_available_bytes(TrafficAccount.DECISION) == 6400
     assert not budget.get_available_bytes(TrafficAccount.RELAYING)
+
+
+def test_public_node_closes_earlier_once_it_is_overdue(budget, counters):
+    budget.set_view_reserve(30_000)
+    budget.contact_exposure_bytes, counters.received_bytes = 5000, 90_000
+    assert budget.find_closed_account() is TrafficAccount.RELAYING
+    budget.is_overdue = True
+    assert budget.find_closed_account() is TrafficAccount.DECISION

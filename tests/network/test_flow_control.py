@@ -1,13 +1,10 @@
 """Credit, and the cost of keeping paths open."""
 
-import itertools
-
 import pytest
 
 from loom_mesh.network import wire
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
-from tests.network.conftest import PORT
 from tests.network.test_connectivity import add_founders, add_home_node, is_delivered, start_hosts
 
 
@@ -242,28 +239,26 @@ def test_parents_lose_their_credit_before_they_push_their_next_parts(network, wi
     assert push_parts() == part_count + len(parents)
 
 
-@pytest.mark.parametrize("is_mutual", [False, True])
-def test_overdue_neighbors_behind_nat_receive_few_keepalives_and_stay_reachable(network, is_mutual):
-    add_founders(network)
-    host, neighbor = add_home_node(network), add_home_node(network)
-    start_hosts(network)
-    host.endpoint.set_neighbors([neighbor.key])
-    neighbor.endpoint.set_neighbors([host.key] * is_mutual)
-    network.advance_time(60)
+def test_parents_that_have_stopped_pushing_get_no_notice_until_one_pushes_again(network):
+    receiver, parents = network.add_host(), [network.add_host() for _ in range(4)]
+    receiver.endpoint.budget.set_view_reserve(30_000)
+    route_messages(receiver)
 
-    def count_keepalives(seconds):
-        network.packets.clear()
-        network.advance_time(seconds)
-        return sum(packet.destination[1] != PORT and len(packet.data) <= 1 for packet in network.packets)
+    def push_parts(senders):
+        for parent in senders:
+            parent.endpoint.send_message(receiver.peer, bytes([TrafficAccount.BLOCK_DATA]) * 1500, Priority.BULK)
+        network.advance_time(5)
 
-    assert count_keepalives(220) == 20
-    host.endpoint.budget.is_overdue = neighbor.endpoint.budget.is_overdue = True
-    assert count_keepalives(220) <= 6
-    for is_overdue, seconds in itertools.product((True, False), (5, 30, 50, 75, 100, 130)):
-        host.endpoint.budget.is_overdue = neighbor.endpoint.budget.is_overdue = is_overdue
-        for sender, receiver in itertools.permutations((host, neighbor)):
-            network.advance_time(seconds)
-            assert is_delivered(sender, receiver, timeout_seconds=0.06, byte_count=100)
+    def count_revocations():
+        return sum(parent.endpoint.is_revoked(receiver.key, TrafficAccount.BLOCK_DATA) for parent in parents)
+
+    push_parts(parents)
+    network.advance_time(receiver.limits.window_seconds / 2)
+    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.BLOCK_DATA)
+    send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
+    assert count_revocations() == 0
+    push_parts(parents[:1])
+    assert count_revocations() == len(parents)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="P5: a new parent keeps its credit until it sends")

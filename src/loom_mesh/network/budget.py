@@ -115,6 +115,7 @@ class TrafficBudget:
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         # What the peers with credit can still send before a revocation reaches them.
         self.voter_exposure_bytes = self.other_exposure_bytes = 0
+        self.contact_exposure_bytes = 0  # First contacts and lookups, at a public node whose window is overdue.
         self.window_index = self.epoch = 0
         self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
@@ -314,6 +315,7 @@ class TrafficBudget:
         exposure_bytes = self.voter_exposure_bytes
         if exposure is _Exposure.ALL:
             exposure_bytes += max(self.other_exposure_bytes, int((VOTER_EXPOSURE_FACTOR - 1) * exposure_bytes))
+        exposure_bytes += self.is_overdue * self.contact_exposure_bytes
         byte_count = _LIMITS[TrafficAccount.DECISION].reserve_share * self._view_reserve_bytes
         if not self._exceeds_cap(self._window_limit_bytes):
             byte_count += min(exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)

@@ -23,6 +23,7 @@ MIN_PART_DATAGRAM_BYTES = 400  # A query or an offer is shorter.
 _PART_ACCOUNTS = TrafficAccount.BLOCK_DATA, TrafficAccount.EXCHANGE
 _EXPIRY_EPOCHS = 4  # The blocks after a slow one follow within seconds.
 _EXPIRY_PERIODS = 2
+_PART_SILENCE_PERIODS = 0.4  # About one usual epoch.
 
 
 @dataclass(slots=True)
@@ -52,6 +53,7 @@ class FlowControl:
         self._window_index = budget.window_index
         # The senders of parts that may still have credit for them, each with the account whose closing ends that.
         self._parents: dict[Session, TrafficAccount] = {}
+        self._part_time = -math.inf  # Of the latest part.
         self._requester: Session | None = None  # The sender of the datagram that is being handled.
         self._request_bytes, self._is_notice_due = 0, False
         budget.on_allowance = self._renew_grants
@@ -73,6 +75,7 @@ class FlowControl:
         sender.last_account, closed_account = max(sender.last_account, account), self._budget.find_closed_account()
         if account in _PART_ACCOUNTS and self._request_bytes >= MIN_PART_DATAGRAM_BYTES:
             sender.has_sent_part, self._parents[session] = True, TrafficAccount.BLOCK_DATA
+            self._part_time = self._clock.time()
         if closed_account and account >= closed_account and session is self._requester:
             if self._clock.time() >= sender.notice_time + self._period_seconds:  # The revocation may have expired.
                 sender.excess_bytes = sender.max_excess_bytes = 0
@@ -106,8 +109,12 @@ class FlowControl:
         """The parents of a merger push an epoch's parts at once, so a notice in reply to each would come too late.
 
         One that has sent no part in this window keeps its credit longer, since this node's vote may need its next one.
+        In a stalled epoch they push nothing, so the notices wait until a part shows otherwise.
         """
-        if not (closed_account := self._budget.find_closed_account() if self._parents else None):
+        is_receiving = (
+            self._parents and self._clock.time() < self._part_time + _PART_SILENCE_PERIODS * self._period_seconds
+        )
+        if not (closed_account := self._budget.find_closed_account() if is_receiving else None):
             return
         for session, account in list(self._parents.items()):
             if closed_account <= account:

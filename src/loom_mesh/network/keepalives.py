@@ -3,7 +3,6 @@
 Between two nodes behind NAT, a keepalive is an empty datagram, which the peer echoes unless it has just sent. A public
 node has many such peers and no mapping. It gets a lease instead: a keepalive of one byte, after which the sender's next
 ones expire on the way. If the public node sends, its lease shrinks to one mapping timeout, and the peer renews it.
-In an overdue epoch, nodes behind NAT give each other leases too, since an aggregator then has little other traffic.
 
 Keepalives have no authentication. A forged one only delays a new connection.
 """
@@ -35,29 +34,27 @@ class Keepalives:
             return
         needs_refresh = needs_refresh and not self._is_public()
         if self._book.is_public_address(session.transport_key, path.address):
-            if needs_refresh:
-                self.send_keepalive(session, may_lease=True)
-        elif (needs_refresh or now >= request_time) and now >= path.keepalive_time + _RETRY_SECONDS:
-            self.send_keepalive(session, may_lease=True, must_arrive=now >= request_time)
+            is_due = needs_refresh
+        else:
+            is_due = (needs_refresh or now >= request_time) and now >= path.keepalive_time + _RETRY_SECONDS
+        if is_due:
+            self.send_keepalive(session, may_lease=True)
 
-    def send_keepalive(self, session: Session, may_lease: bool, must_arrive: bool = False) -> None:
+    def send_keepalive(self, session: Session, may_lease: bool) -> None:
         path, now, sender = session.path, self._paths.clock.time(), self._paths.sender
         if path.address is None:
             return
         path.send_time = now
         may_lease = may_lease and now >= path.lease_failure_time + _LEASE_PAUSE_SECONDS
-        is_public_peer = self._book.get_peer_table().is_public_node(session.transport_key)
-        may_lease = may_lease and (is_public_peer or (sender.budget.is_overdue and not self._is_public()))
-        is_leased = path.receive_time <= path.lease_receive_time and now < path.lease_time + LEASE_SECONDS
-        is_expiring = may_lease and now + MAPPING_SECONDS > path.lease_time + LEASE_SECONDS
-        if is_leased and not (is_expiring or must_arrive):
+        may_lease = may_lease and self._book.get_peer_table().is_public_node(session.transport_key)
+        is_leased = path.receive_time <= path.lease_time and now < path.lease_time + LEASE_SECONDS
+        if is_leased and not (may_lease and now + MAPPING_SECONDS > path.lease_time + LEASE_SECONDS):
             sender.send_opener(path.address, _HOP_LIMIT)
             return
         path.keepalive_time = now
         sender.send_datagram(_LEASE * may_lease, path.address)  # It needs no credit, since a new path costs more.
         if may_lease:
-            path.lease_time = path.lease_receive_time = now
-            self._leased_sessions[session] = None
+            path.lease_time, self._leased_sessions[session] = now, None
 
     def honor_leases(self) -> None:
         """Call regularly, after `keep_open`. A lease lasts even if this node no longer needs the path."""
@@ -74,15 +71,13 @@ class Keepalives:
             return None
         path, now = session.path, self._paths.clock.time()
         is_retry = now < path.peer_keepalive_time + 2 * _RETRY_SECONDS
-        if data and path.receive_time <= path.lease_receive_time:  # An empty one shows that the peer lacks the lease.
-            path.lease_receive_time = now
         path.receive_time = path.peer_keepalive_time = now
         if data:
             path.peer_lease_end_time = now + LEASE_SECONDS
         # The peer may lack this node's latest datagram: it was lost, or it expired on the way.
         send_time = path.keepalive_time if is_retry or path.lease_time > -math.inf else path.send_time
         if now >= send_time + KEEPALIVE_SECONDS / 2 and not self._is_public():
-            self.send_keepalive(session, may_lease=True, must_arrive=True)
+            self.send_keepalive(session, may_lease=True)
         return session
 
     def _is_public(self) -> bool:

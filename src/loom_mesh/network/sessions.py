@@ -81,8 +81,7 @@ class Path:
     send_time: float = -math.inf
     keepalive_time: float = -math.inf
     peer_keepalive_time: float = -math.inf
-    lease_time: float = -math.inf  # When this node last announced that it keeps its NAT open for this peer.
-    lease_receive_time: float = -math.inf  # A `receive_time` beyond it means that the peer has shortened that lease.
+    lease_time: float = -math.inf  # When this node last announced that it keeps its NAT open for this public peer.
     lease_failure_time: float = -math.inf  # When the peer last needed an introduction despite that.
     peer_lease_end_time: float = -math.inf  # Until then, the peer keeps its NAT open without sending anything here.
 
