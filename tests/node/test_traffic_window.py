@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Peer
+from loom_mesh.node import network_upkeep
 from loom_mesh.node.traffic_window import TrafficWindow
 from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import Timing
+from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -134,3 +136,38 @@ def test_member_that_forges_later_commit_certificates_does_not_keep_a_node_catch
     events = simulation.monitor.records.events
     flags = {fields["epoch"]: fields["is_live"] for _, host, name, fields in events if (host, name) == (7, "finalized")}
     assert all(flags[epoch] for epoch in range(9, 12))
+
+
+def test_full_window_accepts_votes_again_long_before_its_renewal():
+    node = Node()
+    node.counters.sent_bytes = LIMIT_BYTES
+    for seconds, is_accepting in ((78, False), (12, True)):
+        node.advance_time(seconds, is_stalled=False)
+        node.window.limit_refusals()
+        assert (node.budget.find_closed_account() > TrafficAccount.CONSENSUS) == is_accepting
+    assert not node.budget.is_extended()
+
+
+def test_window_after_a_stall_may_reopen_more_paths():
+    node, opening_counts = Node(), []
+    for epoch, seconds in ((6, 60), (7, 120), (8, 12)):
+        node.advance_time(seconds, is_stalled=False)
+        node.window.start_window(epoch)
+        node.budget.is_overdue = True
+        opening_counts.append(0)
+        while node.budget.can_open_path(TrafficAccount.BLOCK_DATA):
+            node.budget.record_opening()
+            opening_counts[-1] += 1
+    assert opening_counts == [3, 9, 3]
+
+
+@pytest.mark.parametrize(("min_node_count", "keeps_paths"), [(128, False), (10, True)])
+def test_large_mesh_keeps_its_paths_through_a_stall(monkeypatch, min_node_count, keeps_paths):
+    monkeypatch.setattr(network_upkeep, "MIN_NODE_COUNT", min_node_count)
+    simulation = Simulation(create_small_config(node_count=10))
+    assert simulation.run_to_epoch(4)
+    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "partition", (0, 1, 2, 3), 1000))
+    endpoint = simulation.hosts[9].process.endpoint
+    assert simulation.run_until(lambda: endpoint._paths.is_stalled, 900)
+    simulation.advance_time(20)
+    assert bool(endpoint._meter.neighbor_keys) == keeps_paths

@@ -92,6 +92,7 @@ _LIMITS = {
     TrafficAccount.EXCHANGE: _Limits(1.0, 0.0),
 }
 OPENING_BYTES = 700  # At both ends of a path and at its directory node.
+REOPENING_FACTOR = 3  # On the shares for openings. A partition closes the paths on which the next delta travels.
 VOTER_EXPOSURE_FACTOR = 1.6  # For `_Exposure.ALL`: the voters will send the next topic, and most of another one.
 # All further shares are of the limit.
 SLACK_SHARE = 1 / byte_table.USABLE_CAP_SHARE - 1  # From the limit to the cap.
@@ -117,6 +118,7 @@ class TrafficBudget:
         self.voter_exposure_bytes = self.other_exposure_bytes = 0
         self.contact_exposure_bytes = 0  # First contacts and lookups, at a public node whose window is overdue.
         self.window_index = self.epoch = 0
+        self.follows_stall = False  # The previous window lasted far longer than a usual one.
         self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
 
@@ -239,7 +241,8 @@ class TrafficBudget:
         """No credit stops a first contact. In an overdue epoch all nodes make some, so each sender limits its own."""
         if not self.is_overdue or self.lag_epoch_count or self.is_extended():
             return True
-        return self._opening_bytes + OPENING_BYTES <= _LIMITS[account].opening_share * self._limit_bytes
+        share = _LIMITS[account].opening_share * (REOPENING_FACTOR if self.follows_stall else 1)
+        return self._opening_bytes + OPENING_BYTES <= share * self._limit_bytes
 
     def record_opening(self) -> None:
         self._opening_bytes += self.is_overdue * OPENING_BYTES

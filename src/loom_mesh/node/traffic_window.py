@@ -7,6 +7,7 @@ from loom_mesh.network.interface import Clock
 from loom_mesh.overlay.progress import Progress, ProgressMonitor
 
 QUORUM_WAIT_PERIODS = 4
+STALL_PERIODS = 1.8  # Beyond a usual epoch. By then, so many aggregators are full that no certificate forms.
 
 
 class TrafficWindow:
@@ -21,12 +22,22 @@ class TrafficWindow:
     def start_window(self, epoch: int) -> None:
         """The mesh has just finalized `epoch`."""
         if epoch > self._budget.epoch:
+            self._budget.follows_stall = self._is_stalled()
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
             self._budget.start_window(epoch)
 
     def update_overdue(self) -> None:
         """Each window starts on time, even if the tip has not advanced yet."""
         self._budget.is_overdue = self._progress.is_epoch_slow
+
+    def limit_refusals(self) -> None:
+        """Call regularly after a failed view. Refused votes lengthen the epoch, and so cost more than they save."""
+        if self._is_stalled():
+            self._budget.accept_all_votes()
+
+    def _is_stalled(self) -> bool:
+        max_seconds = self._progress.timing.epoch_seconds + STALL_PERIODS * self._period_seconds
+        return self._clock.time() > self._start_time + max_seconds
 
     def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int, round_seconds: float) -> None:
         """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote.
