@@ -7,11 +7,11 @@ import pytest
 from loom_mesh.chain.broadcast_trees import (
     CONSENSUS_SHAPE,
     OPERATION_SHAPE,
+    SWITCH_EPOCHS,
     BroadcastTrees,
     Stream,
-    list_second_mergers,
+    list_merge_rounds,
 )
-from loom_mesh.chain.eras import NOTICE_EPOCHS
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels
 from loom_mesh.chain.topology import Topology
 
@@ -73,11 +73,11 @@ def test_absent_nodes_relay_nothing():
     assert not any(tree.child_counts[roots].any() for tree in create_trees(absent_nodes=roots).trees)
 
 
-def test_mergers_of_a_second_round_relay_few_operations():
-    mergers = np.arange(1, NODE_COUNT, 16)
-    trees = BroadcastTrees(range(NODE_COUNT), CLASSES, SHARES, KEYS, AGGREGATORS, (), mergers)
-    counts, usual_counts = (item.trees[Stream.OPERATIONS].child_counts[mergers] for item in (trees, create_trees()))
-    assert np.sum(counts >= 2) < np.sum(usual_counts >= 2) / 2
+def test_mergers_relay_fewer_operations():
+    rounds = np.random.default_rng(1).choice(3, NODE_COUNT, p=[8 / 16, 7 / 16, 1 / 16])
+    trees = BroadcastTrees(range(NODE_COUNT), CLASSES, SHARES, KEYS, AGGREGATORS, (), rounds)
+    shares = [np.mean(trees.trees[Stream.OPERATIONS].child_counts[rounds == index] >= 2) for index in range(3)]
+    assert shares[1] < 0.8 * shares[0] and shares[2] < 0.4 * shares[0]
     assert list_edges(trees, Stream.CONSENSUS) == list_edges(create_trees(), Stream.CONSENSUS)
 
 
@@ -86,14 +86,17 @@ def test_mergers_of_an_announced_era_replace_the_current_ones_gradually():
 
     def create_era(start_epoch):
         groups = np.array_split(np.random.default_rng(start_epoch).permutation(NODE_COUNT), topology.group_count)
-        exchange = SimpleNamespace(topology=topology)
-        return SimpleNamespace(start_epoch=start_epoch, groups=groups, group_count=len(groups), exchange=exchange)
+        return SimpleNamespace(start_epoch=start_epoch, groups=groups, exchange=SimpleNamespace(topology=topology))
 
-    def list_mergers(epoch):
+    def list_rounds(epoch):
         era, next_era = (create_era(1), create_era(129)) if epoch < 129 else (create_era(129), None)
         assignment = SimpleNamespace(epoch=epoch, era=era, mergers=topology.list_initial_mergers())
-        return set(list_second_mergers(SimpleNamespace(assignments=[assignment], next_era=next_era)))
+        state = SimpleNamespace(assignments=[assignment], next_era=next_era, accounts=range(NODE_COUNT))
+        return list_merge_rounds(state)
 
-    steps = list(map(list_mergers, range(129 - NOTICE_EPOCHS, 130)))
-    assert [steps[0], steps[-1]] == [set(np.concatenate(create_era(start).groups[28:32])) for start in (1, 129)]
-    assert max(len(first ^ second) for first, second in itertools.pairwise(steps)) < len(steps[0]) / 4
+    steps = list(map(list_rounds, range(129 - SWITCH_EPOCHS, 130)))
+    for rounds, start_epoch in ((steps[0], 1), (steps[-1], 129)):
+        assert [set(rounds[members]) for members in create_era(start_epoch).groups] == [{1}] * 28 + [{2}] * 4 + [
+            {0}
+        ] * 32
+    assert max(np.sum(first != second) for first, second in itertools.pairwise(steps)) < NODE_COUNT / SWITCH_EPOCHS

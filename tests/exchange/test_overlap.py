@@ -131,6 +131,15 @@ def test_later_parts_lose_their_funding_only_after_a_failed_view_or_in_a_long_ep
     assert account is (TrafficAccount.BLOCK_DATA if is_funded else TrafficAccount.EXCHANGE)
 
 
+def test_parents_of_the_delta_are_the_first_neighbors():
+    simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=4))
+    for exchange in (host.process.core.exchange for host in simulation.hosts):
+        outputs = exchange.epochs[max(exchange.epochs)].assignment.era.exchange.topology.delta_outputs
+        parents = [exchange._channel.resolver.get_parent(get_output_stream(output)) for output in outputs]
+        parents = [parent for parent in parents if parent is not None]
+        assert sorted(exchange.list_neighbors()[: len(parents)]) == sorted(parents)
+
+
 @pytest.mark.slow
 def test_exchange_opens_no_path_in_healthy_epochs_or_at_the_start_of_an_announced_era(monkeypatch):
     send_message, first_contacts = ObservedEndpoint.send_message, []

@@ -3,8 +3,8 @@
 Proposals and certificates delay each epoch, so the fastest uplinks relay them. Operations have more bytes and more
 time, so they take a narrower tree of other nodes. Declared rates can be false, so that tree ignores all but slow ones.
 A minority of public nodes relays last, because it supplies all nodes that cannot punch holes. A majority relays first,
-because its edges need fewer keepalives. Operations avoid the few groups that merge in a second round, whose inputs and
-operations together would fill a window. See journal/broadcast-trees.md.
+because its edges need fewer keepalives. Operations avoid the groups that merge in two rounds, because a merge needs
+most members, and inputs and operations together fill a window. See journal/broadcast-trees.md and merge-latency.md.
 """
 
 import functools
@@ -34,6 +34,8 @@ NODES_PER_UPPER_RELAY = 32
 # Shares of the planned uplink rate.
 MIN_UPLINK_SHARE, MIN_RELAY_UPLINK_SHARE, MIN_UPPER_UPLINK_SHARE, MAX_UPLINK_SHARE = 0.1, 0.5, 0.8, 4
 SPEED_STEPS = np.cumprod([MIN_RELAY_UPLINK_SHARE, *[1.09] * 23])  # Within one step, the keys decide.
+MERGE_PENALTIES = np.array([0, 1, 6])  # By round. A second round has the largest inputs, and the fewest members.
+SWITCH_EPOCHS = 2 * NOTICE_EPOCHS  # The notice of a large registry's era.
 
 
 class Stream(IntEnum):
@@ -50,9 +52,9 @@ class BroadcastTrees:
         keys: ArrayLike,
         aggregators: Iterable[int] = (),
         absent_nodes: Iterable[int] = (),
-        second_mergers: Iterable[int] = (),
+        merge_rounds: Integers | int = 0,
     ) -> None:
-        """`classes`, `keys` and the declared shares of the planned uplink rate are indexed by node id."""
+        """`classes`, `keys`, `merge_rounds` and the declared shares of the planned uplink rate are by node id."""
         shares = np.clip(np.where(uplink_shares, uplink_shares, 1), MIN_UPLINK_SHARE, MAX_UPLINK_SHARE)
         speeds, is_public = np.searchsorted(SPEED_STEPS, shares), classes & 3 == PUBLIC
         nodes = create_id_array(registry)
@@ -74,8 +76,7 @@ class BroadcastTrees:
         is_upper[relays[is_suitable][: len(nodes) // NODES_PER_UPPER_RELAY]] = True
         order = relays[np.lexsort((-speeds[relays], (penalties + 5 * is_upper)[relays]))]
         consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares)
-        penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT)
-        penalties[list(second_mergers)] += 6
+        penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT) + MERGE_PENALTIES[merge_rounds]
         order = relays[np.lexsort((penalties[relays], ~is_upper[relays]))]
         self.trees = consensus, RelayTree(OPERATION_SHAPE, order, leaves, classes, 1 / shares)  # By `Stream`.
 
@@ -92,21 +93,24 @@ class BroadcastTrees:
         return int(self.trees[stream].child_counts[node_id]) if self.has_node(node_id) else 0
 
 
-def _list_second_members(era: Era, mergers: Sequence[int]) -> list[int]:
-    roles = enumerate(mergers, era.group_count)
-    return [node for role, group in roles if era.exchange.topology.get_stage(role) == 2 for node in era.groups[group]]
+def _list_era_rounds(era: Era, mergers: Sequence[int], account_count: int) -> Integers:
+    topology, rounds = era.exchange.topology, np.zeros(account_count, np.int64)
+    for role, group in enumerate(mergers if topology.round_count == 2 else (), topology.group_count):
+        rounds[create_id_array(era.groups[group])] = topology.get_stage(role)
+    return rounds
 
 
-def list_second_mergers(state: ChainState) -> list[int]:
-    """The nodes switch to an announced era in different epochs, since each switch opens a few paths."""
-    latest, next_era = state.assignments[-1], state.next_era
-    nodes = _list_second_members(latest.era, latest.mergers)
+def list_merge_rounds(state: ChainState) -> Integers:
+    """Return by node id the last of two rounds in which the node's group merges, or 0.
+
+    The nodes switch to an announced era in different epochs, since each switch opens a few paths.
+    """
+    latest, next_era, count = state.assignments[-1], state.next_era, len(state.accounts)
+    rounds = _list_era_rounds(latest.era, latest.mergers, count)
     if next_era is None:
-        return nodes
-    next_nodes = _list_second_members(next_era, next_era.exchange.topology.list_initial_mergers())
-    remaining_epochs = next_era.start_epoch - latest.epoch
-    nodes = [node for node in nodes if node % NOTICE_EPOCHS < remaining_epochs]
-    return nodes + [node for node in next_nodes if node % NOTICE_EPOCHS >= remaining_epochs]
+        return rounds
+    next_rounds = _list_era_rounds(next_era, next_era.exchange.topology.list_initial_mergers(), count)
+    return np.where(next_era.start_epoch - latest.epoch <= np.arange(count) % SWITCH_EPOCHS, next_rounds, rounds)
 
 
 @dataclass(frozen=True)
@@ -126,4 +130,4 @@ def _create_cached_trees(key: _CacheKey) -> BroadcastTrees:
     absent_nodes = [node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT]
     classes, shares = state.profiles.reachability, state.profiles.uplink_bytes_per_second / rate
     keys, aggregators = draw_tree_keys(state, "broadcast"), get_aggregators(state, rate)
-    return BroadcastTrees(state.registry, classes, shares, keys, aggregators, absent_nodes, list_second_mergers(state))
+    return BroadcastTrees(state.registry, classes, shares, keys, aggregators, absent_nodes, list_merge_rounds(state))
