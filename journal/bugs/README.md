@@ -7,6 +7,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 
 - [Views that opened 20 s apart delayed a block by 45 s](skewed-views.md)
 - [A late part of the delta split the votes, and one epoch took 83 s](split-first-view.md)
+- [A backlog of operations failed every leader's view](unspread-backlog.md)
+- [A refused block without a delta was finalized while the second leader was silent](tolerated-empty-block.md)
 - [Double votes were never banned](double-votes.md)
 - [Returning nodes repeated a round that the others had ended](late-view-timers.md)
 - [A block omitted the only group while nodes joined](newcomers-miss-views.md)

@@ -38,6 +38,7 @@ from loom_mesh.storage.interface import StorageError
 from loom_mesh.sync.fetcher import BlobFetcher
 
 BLOCK_BYTES = 400
+EMPTY_DELTA_TRANSFER_COUNT = 3  # A refused block without a delta must not get votes before the third leader's does.
 
 BlockCallback = Callable[[Block | None], None]
 Result = TypeVar("Result")
@@ -216,7 +217,8 @@ class BlockAssembler:
         if named is None or any(omitted.values()):
             if named is not None:  # If the view has not ended after this delay, too few nodes refused.
                 tolerate = functools.partial(self._tolerate_block, target, target.callbacks)
-                self._timers.schedule(target.digest, exchange.estimate_transfer_seconds(), tolerate)
+                seconds = (1 if named else EMPTY_DELTA_TRANSFER_COUNT) * exchange.estimate_transfer_seconds()
+                self._timers.schedule(target.digest, seconds, tolerate)
             self._report_result(target, None)
             return False
         return not omitted or exchange.is_delta_ready
