@@ -50,6 +50,7 @@ from loom_mesh.testbed.cluster.itemizer import REMAINDER_LABEL
 from loom_mesh.testbed.cluster.launcher import LaunchOptions, run_machine
 from loom_mesh.testbed.cluster.sharing.queries import TaskQuery
 from loom_mesh.testbed.emulation.links import EncapsulatingSocket
+from loom_mesh.testbed.emulation.processes import run_in_background
 from loom_mesh.testbed.scenario import CpuConfig, Fault
 from tests.testbed.cluster.addresses import find_free_addresses
 
@@ -273,6 +274,8 @@ def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
 
 @pytest.mark.slow
 def test_probe_makes_no_node_fetch_an_epoch_that_enough_disks_hold(scenario_path, tmp_path, monkeypatch):
+    """The first machine has one of its two copies, and both machines together have three."""
+
     def create_core(settings, environment):
         def record_event(name, fields):
             if name == "finalized" and fields["epoch"] == 3 and settings.name == "node0":
@@ -286,7 +289,10 @@ def test_probe_makes_no_node_fetch_an_epoch_that_enough_disks_hold(scenario_path
     monkeypatch.setattr(node_image, "NodeCore", create_core)
     monkeypatch.setattr("loom_mesh.sync.history.repair.History.handle_tick", lambda *_: None)
     monkeypatch.setattr(NodeCore, "fetch_epoch", lambda *_, **__: (tmp_path / "fetched").touch())
-    report = build_report(record_history(scenario_path, tmp_path, duration_epochs=3, faults=()))
+    scenario = replace(read_scenario(scenario_path), duration_epochs=3, faults=())
+    options = LaunchOptions(tmp_path, hosts=tuple(find_free_addresses(2)), core_count=1)
+    with run_in_background(lambda: run_machine(scenario, dataclasses.replace(options, machine_index=1))):
+        report = run_machine(scenario, options)
     assert list_failures(report) == [] and not (tmp_path / "fetched").exists()
 
 

@@ -57,6 +57,7 @@ class ShareRecords:
         for entry in self._entries if is_comparing else self._entries[self._base_epoch : self.epochs[-1]]:
             for digest in list_part_digests(entry.manifest):
                 self._blobs[digest] = node.fetch_part(entry.block.epoch, digest, max_bytes)
+        self.read_state(len(self._entries) if is_comparing else self.epochs[-1])  # Later shares are still downloading.
 
     def read_state(self, epoch: int) -> ChainState:
         while len(self._states) <= epoch:
