@@ -4,6 +4,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Peer
 from loom_mesh.node import network_upkeep
@@ -146,6 +148,34 @@ def test_full_window_accepts_votes_again_long_before_its_renewal():
         node.window.limit_refusals()
         assert (node.budget.find_closed_account() > TrafficAccount.CONSENSUS) == is_accepting
     assert not node.budget.is_extended()
+
+
+def test_window_after_a_stall_refuses_no_vote_once_a_view_has_failed():
+    node = Node()
+    node.advance_time(120, is_stalled=False)
+    node.window.start_window(6)
+    node.counters.sent_bytes = LIMIT_BYTES
+    assert node.budget.find_closed_account() is TrafficAccount.DECISION
+    node.window.limit_refusals()
+    assert node.budget.find_closed_account() > TrafficAccount.CONSENSUS
+
+
+@pytest.mark.parametrize("has_commit", [True, False])
+def test_lock_of_a_later_view_whose_commit_is_overdue_ends_all_refusals(monkeypatch, has_commit):
+    monkeypatch.setattr(network_upkeep, "MIN_NODE_COUNT", 10)
+    simulation, accept_certificate = Simulation(create_small_config(node_count=10)), Consensus._accept_certificate
+    dropped_topics = {Topic(Kind.PREPARE, 6, 0), None if has_commit else Topic(Kind.COMMIT, 6, 1)}
+
+    def drop_certificates(consensus, certificate, sender=None):
+        if certificate.topic not in dropped_topics:
+            accept_certificate(consensus, certificate, sender)
+
+    monkeypatch.setattr(Consensus, "_accept_certificate", drop_certificates)
+    core = simulation.hosts[0].process.core
+    assert simulation.run_until(lambda: core.tip.state.epoch == 5 and core.consensus.instance.is_locked())
+    assert not core.transport.budget._accepts_all_votes()
+    simulation.advance_time((network_upkeep.MAX_COMMIT_PHASES + 1) * core.local.timing.estimate_phase_seconds(10))
+    assert core.transport.budget._accepts_all_votes() != has_commit
 
 
 def test_window_after_a_stall_may_reopen_more_paths():

@@ -32,7 +32,7 @@ class TrafficWindow:
 
     def limit_refusals(self) -> None:
         """Call regularly after a failed view. Refused votes lengthen the epoch, and so cost more than they save."""
-        if self._is_stalled():
+        if self._is_stalled() or self._budget.follows_stall:
             self._budget.accept_all_votes()
 
     def _is_stalled(self) -> bool:
