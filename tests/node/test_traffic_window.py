@@ -178,17 +178,18 @@ def test_lock_of_a_later_view_whose_commit_is_overdue_ends_all_refusals(monkeypa
     assert core.transport.budget._accepts_all_votes() != has_commit
 
 
-def test_window_after_a_stall_may_reopen_more_paths():
+def test_windows_after_a_stall_may_reopen_more_paths_until_one_ends_on_time():
     node, opening_counts = Node(), []
-    for epoch, seconds in ((6, 60), (7, 120), (8, 12)):
+    for epoch, seconds in ((6, 60), (7, 120), (8, 60), (9, 12)):
         node.advance_time(seconds, is_stalled=False)
+        node.budget.is_overdue = seconds > 12
         node.window.start_window(epoch)
         node.budget.is_overdue = True
         opening_counts.append(0)
         while node.budget.can_open_path(TrafficAccount.BLOCK_DATA):
             node.budget.record_opening()
             opening_counts[-1] += 1
-    assert opening_counts == [3, 9, 3]
+    assert opening_counts == [3, 9, 9, 3]
 
 
 @pytest.mark.parametrize(("min_node_count", "keeps_paths"), [(128, False), (10, True)])

@@ -118,7 +118,7 @@ class TrafficBudget:
         self.voter_exposure_bytes = self.other_exposure_bytes = 0
         self.contact_exposure_bytes = 0  # First contacts and lookups, at a public node whose window is overdue.
         self.window_index = self.epoch = 0
-        self.follows_stall = False  # The previous window lasted far longer than a usual one.
+        self.follows_stall = False  # A window lasted far longer than usual, and none has ended on time since.
         self.on_allowance: Callable[[], None] = lambda: None  # Called whenever accounts may have reopened.
         self._reset_window()
 

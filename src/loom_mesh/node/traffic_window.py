@@ -22,7 +22,8 @@ class TrafficWindow:
     def start_window(self, epoch: int) -> None:
         """The mesh has just finalized `epoch`."""
         if epoch > self._budget.epoch:
-            self._budget.follows_stall = self._is_stalled()
+            is_recovering = self._budget.follows_stall and self._budget.is_overdue
+            self._budget.follows_stall = is_recovering or self._is_stalled()
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
             self._budget.start_window(epoch)
 
