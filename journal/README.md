@@ -50,6 +50,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One live protocol](one-live-protocol.md)
 - [One table of open credit](open-credit-table.md)
 - [Audits of merges](merge-audits.md)
+- [One receipt for the members that train behind](late-receipts.md)
+- [The end of a run waits for an audit](end-of-run.md)
 - [The voter and the pacemaker](voter-and-pacemaker.md)
 - [Stored runs behind one reader](stored-runs.md)
 - [Draws that a leader cannot steer](frozen-draws.md)

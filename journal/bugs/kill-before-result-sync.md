@@ -14,6 +14,7 @@
 **Cost.** One in-place write of up to 16 kB and one sync between a task and its sketch. Not timed on slow disks.
 
 **Result (real processes).** 15 of 15 kills between the task and the transaction kept the credit. In five further runs, the transaction
-was readable after the kill, so they showed nothing.
+was readable after the kill, so they showed nothing. That happens if the signal stops the node after it has written the transaction and before
+readers see it. With such set-ups repeated, ten runs in a row passed, and two needed a repetition.
 
 **Test.** `test_node_that_is_killed_before_its_next_transaction_keeps_the_credit_of_its_last_task` in `tests/membership/test_late_credit.py`.

@@ -81,3 +81,11 @@ def test_final_jury_that_misses_its_deadline_is_drawn_again(start_chain):
 def test_mesh_with_fewer_outsiders_than_jurors_keeps_its_pair(start_chain):
     (case,) = start_chain(4, node_count=2 * JURY_SIZE - 2).state.audits.pending
     assert len(case.auditors) == AUDITOR_COUNT
+
+
+def test_cases_keep_their_pairs_if_their_juries_would_overlap(create_chain, monkeypatch):
+    monkeypatch.setattr(audit_cases, "_sample_merges", lambda *_: [])
+    chain = create_chain(NODE_COUNT, group_count=2, audit_fraction=1.0, final_epoch=4)
+    while not (cases := append_block(chain).audits.pending):
+        assert not chain.state.is_finished
+    assert [len(case.auditors) for case in cases] == [AUDITOR_COUNT] * 2

@@ -28,6 +28,7 @@ SAMPLING_RESOLUTION = 10**9
 SAMPLING_DELAY_EPOCHS = RECENT_EPOCH_COUNT - 1
 IDLE_SAMPLING_EPOCHS = 4  # After so many blocks without a task, all earlier ones are sampled, so that a run can end.
 UNCONTESTED_SAFETY_FACTOR = 10  # Attackers reach an `uncontested_threshold` so much less often than they form a pair.
+JURORS_PER_SHARED_JUROR = 4  # On average, at most one in so many jurors of a final case has another one.
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
 
@@ -126,7 +127,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
 
 
 def _draw_final_jury(case: AuditCase, state: ChainState, config: MeshConfig) -> AuditCase:
-    """The end of a run waits for this replay, so it must not depend on the slower of two nodes, or on a silent one."""
+    """No slow or silent auditor may delay the end of a run. See journal/end-of-run.md."""
     case = _draw_auditors(case, state, config, is_jury=True)
     limit = Fraction(str(config.max_hostile_fraction)) ** AUDITOR_COUNT / UNCONTESTED_SAFETY_FACTOR
     candidates, count = select_candidates(state).nodes, len(case.drawn_nodes)
@@ -226,8 +227,9 @@ def _awaits_merge_verdicts(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
 
 def _can_draw_final_jury(case: AuditCase, cases: Sequence[AuditCase], state: ChainState) -> bool:
     """Nodes without tasks are free to replay, but a juror of several cases would delay them all."""
-    juror_count = JURY_SIZE * sum(not item.merge_role for item in cases)
-    return not (case.is_jury or case.merge_role) and juror_count <= len(state.registry) - len(case.members)
+    other_count = sum(not item.merge_role for item in cases) - 1
+    min_outsider_count = JURY_SIZE * max(1, other_count * JURORS_PER_SHARED_JUROR)
+    return not (case.is_jury or case.merge_role) and len(state.registry) - len(case.members) >= min_outsider_count
 
 
 def _exceeds_run_limit(case: AuditCase, cases: Iterable[AuditCase]) -> bool:

@@ -1,7 +1,8 @@
 """Credit periods and their receipts. A block needs at most about two receipts, whatever the group count.
 
 The secret of a period hashes all of its results, and is never sent. The group attests the secret's public key, and
-whoever signs under that key has therefore run every task of the period. See journal/credit-receipts.md.
+whoever signs under that key has therefore run every task of the period. See journal/credit-receipts.md
+and journal/late-receipts.md.
 """
 
 import math

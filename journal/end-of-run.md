@@ -1,0 +1,49 @@
+# The end of a run waits for an audit
+
+**R**: real processes. **S**: simulated. **C**: calculated.
+
+## Problem
+
+After their last task, two runs of 4,000 nodes finalized 70 and 71 blocks before they were stopped, and one of 512 needed 126 (R). Their ledgers were not kept, so smaller meshes with a larger `audit_fraction` stood in.
+
+| Mesh | Tasks in the last era | Blocks until credit was settled | Until the audits ended |
+|---|---|---|---|
+| 30 nodes (R) | 45 | 5 | Stopped after 141. The fastest auditor took 44, and the slowest had a seventh of its speed |
+| 130 nodes, seed 1 (S) | 30 | 6 | 60 |
+| 130 nodes, seed 2 (S) | 30 | 6 | Stopped after 70. One auditor was replaced and another restarted, and each such replay begins again |
+
+I had suspected the slow members' backlog. But periods end at most 16 blocks after the last task and expire 40 later, so credit cannot explain any of the three runs.
+
+**The cause is the replay.** A group's run is sampled only once it has ended, and each task needs the residual of the one before. So an audit takes as long as the training did, on the slower of two random nodes.
+With 64 groups, 47% of the eras have such a case. If an auditor is silent, the case waits for 256 blocks, and blocks without tasks count as little as a fifth.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Finish at once, and exchange verdicts afterwards | No jury can follow, so any auditor could raise an alarm, and no forger is banned. It would undo [an earlier fix](bugs/last-audits-never-run.md) |
+| Sample the last runs before they end | The other groups then know that they can forge |
+| Draw auditors among those that declare high speeds | Attackers declare them, and form a pair up to four times as often |
+| Two valid verdicts of three | Attackers approve 6% of the cases instead of 2.2% (C, 15% hostile) |
+| Four of eight | 2.1%, but silence and churn often leave fewer than four |
+| A jury with its usual threshold, 20 of 32 | Little margin for churn, and slower; see below |
+| **A jury, of which 12 suffice unless one reports a mismatch** | Chosen. Attackers reach 12 in 0.15% of the cases. A mismatch needs no new draw, only the usual threshold |
+
+The jury replaces the pair of every pending case of updates once training has ended, because the nodes are then idle. It needs 32 outsiders, and 128 for each further case, so a small mesh keeps its pairs.
+My first rule asked for 32 per case. With three cases among 130 nodes, about half of the jurors then had several, and the same two seeds ended 81 and 75 blocks after their last task, which is no gain (S).
+
+| Duration in replays of the median node (C, speeds with a sigma of 0.5) | Median | 90% | 99% |
+|---|---|---|---|
+| Pair | 1.32 | 2.26 | 3.6 |
+| Pair, a tenth silent | 1.49 | Its deadline | Its deadline |
+| 20 of 32, a tenth silent | 1.26 | 1.50 | 1.78 |
+| **12 of 32, a tenth silent** | 0.88 | 1.03 | 1.18 |
+
+**Cost.** A pair that had begun loses its progress, and attackers get that further chance of 0.15% at such a case. The tests are in `tests/chain/test_final_audits.py`. No mesh of real processes has drawn such a jury.
+
+## What remains
+
+One replay of up to an era, in about half of the runs of 4,000 nodes. The weights and the credit are final meanwhile. A test-bed run with `ends_at_target_loss` therefore stops once only audits are pending, and reports
+`pending_audit_count`. Its final checks replay the updates themselves.
+
+Jurors that joined after a case's first base give no verdict, since they fetch no old bases. Neither does one whose replay a restart keeps interrupting. Both are missing from the table above.
