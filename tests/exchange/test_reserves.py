@@ -3,12 +3,14 @@
 import pytest
 
 from loom_mesh.chain import schedule
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.exchange.peers import PeerSelector
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.consensus.test_traffic_cap import drop_locks
 
 MESH = {"group_count": 2, "max_direct_group_count": 0, "max_hostile_fraction": 0.1, "era_epochs": 64}
 
@@ -87,3 +89,11 @@ def test_reserve_merges_in_place_of_an_aggregator_that_refuses_no_vote(simulatio
     assert count_slices(simulation, 6) == 2
     assert usual[0] not in list_mergers(simulation, 6)
     assert len(list_mergers(simulation, 6).intersection(reserves)) == 1
+
+
+def test_default_blocks_move_no_merge(simulation, monkeypatch):
+    drop_locks(monkeypatch, VIEWS_PER_ROUND, epochs=(4, 5, 6))
+    assert count_slices(simulation, 11) == 2
+    chain = simulation.monitor.chain
+    assert [chain[epoch].entry.block.view for epoch in (4, 5, 6)] == [VIEWS_PER_ROUND] * 3
+    assert {item.state.assignments[-1].mergers for item in chain.values()} == {(0, 1)}

@@ -226,7 +226,7 @@ class ChainRules:
             failed_leaders=list_failed_leaders(parent, block.view),
             recent=(*state.recent, merged)[-RECENT_EPOCH_COUNT:],
             omitting_leaders=record_omissions(parent, block.view, merged_groups),
-            merger_miss_counts=count_merger_misses(parent, content.manifest),
+            merger_miss_counts=count_merger_misses(parent, block.view, content.manifest),
             task_feedback=advance_task_feedback(state, content, merged_groups),
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
