@@ -124,3 +124,12 @@ def test_groups_beyond_the_usual_count_cost_no_payload():
     assert plan.group_count > 64
     assert plan.exchange.payload_bytes >= plan_run(max_payload_bytes=40_000_000, group_count=64).exchange.payload_bytes
     assert plan_run(max_payload_bytes=40_000_000, max_hostile_fraction=0).group_count == 64
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The planner takes the fewest slices that fit")
+def test_smaller_payload_gives_the_first_mergers_no_more_input_bytes():
+    def count_input_bytes(payload_bytes):
+        plan = create_plan(RunConfig(mesh=MeshConfig(payload_bytes=payload_bytes)), 4000).exchange
+        return plan.topology.fan_ins[0] * plan.part_bytes[0]
+
+    assert count_input_bytes(5500) <= count_input_bytes(6000)

@@ -1,6 +1,7 @@
 """Deadlines for sized tasks, the early release of sketches, and the paths that the exchange uses."""
 
 import itertools
+import math
 import statistics
 from collections import defaultdict
 
@@ -12,6 +13,7 @@ from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.exchange.attestation import RoleVoter
 from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.inputs import InputSet
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream, is_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
@@ -129,6 +131,32 @@ def test_later_parts_lose_their_funding_only_after_a_failed_view_or_in_a_long_ep
     exchange.handle_view(view)
     account = channel.server.get_push_account(ChunkKey(get_output_stream(output), channel.local.state.epoch + 2))
     assert account is (TrafficAccount.BLOCK_DATA if is_funded else TrafficAccount.EXCHANGE)
+
+
+def test_merger_requests_an_input_at_the_block_after_a_window_that_had_no_room(monkeypatch):
+    """The daily limit slows the blocks, so all other inputs arrive three blocks ahead."""
+    mesh_settings = ONE_ROUND | {"group_count": 4, "daily_traffic_bytes": 150_000_000}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=16))
+    assert simulation.run_to_epoch(6)
+    output = simulation.monitor.latest_state.assignments[-1].era.exchange.topology.list_outputs(1)[0]
+    key, requests = ChunkKey(get_output_stream(output), 10), []
+    handle_message, fetch_chunk, expect_output = Exchange.handle_message, Channel.fetch_chunk, InputSet.expect_output
+
+    def drop_pushes(exchange, sender, message):
+        if requests or not (isinstance(message, Chunk) and message.key == key):
+            handle_message(exchange, sender, message)
+
+    def record_request(channel, route, *arguments, **options):
+        if route.key == key:
+            requests.append((channel.local.state.epoch, channel.outbox.time() - channel.finalization_time))
+        fetch_chunk(channel, route, *arguments, **options)
+
+    monkeypatch.setattr(Exchange, "handle_message", drop_pushes)
+    monkeypatch.setattr(Channel, "fetch_chunk", record_request)
+    monkeypatch.setattr(Channel, "has_room", lambda channel, _: channel.local.state.epoch != 7)
+    monkeypatch.setattr(InputSet, "expect_output", lambda inputs, item, _: expect_output(inputs, item, -math.inf))
+    assert simulation.run_to_epoch(10)
+    assert requests[0] == (8, pytest.approx(0, abs=0.1))
 
 
 def test_parents_of_the_delta_are_the_first_neighbors():
