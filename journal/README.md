@@ -87,6 +87,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Deadlines that a whole group shares](exchange-deadlines.md)
 - [Overlap, deadlines for sized tasks, and fixed edges](exchange-overlap.md)
 - [The exchange of 4,000 nodes](exchange-at-scale.md)
+- [Why voters waited for the delta](merge-latency.md)
 - [The payload that the byte table leaves](exchange-planning.md)
 - [The task and the payload for the least time to a loss](time-to-loss.md)
 - [Aggregation and broadcast on home links](home-link-overlay.md)

@@ -4,6 +4,8 @@
 budget, with modelled links, roles and vote phases, and 1,300 to 4,000 nodes in 32 to 64 groups. Each is one run of about ten epochs, and repeats differ by
 up to 2 s an epoch. *Whole* means the full simulator. Other mechanisms changed between the real runs.
 
+[merge-latency.md](merge-latency.md) continues this entry.
+
 ## Problem
 
 A real epoch took 32 s, of which voters waited 16 for the delta. Sketches were attested 60 s before their block, and the second merge still followed

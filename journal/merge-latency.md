@@ -28,12 +28,12 @@ The model had missed all this, because it had no roles in the budget, no overdue
 | **Repairs and partial averages precede operations** | 17.9; 17.3 s. The second round took 4.7 s instead of 8.3 | 60; 62 kB |
 | **An epoch is overdue for the exchange after a failed view, or after 1.5 usual ones** | 18.1; 18.4 s, paced by a slow group. The three stages took 27.3 s instead of 30.8, and the alternation ended | 63; 61 kB |
 | A merger repeats refused repairs after each block, not only after the last | Not measured alone | |
-| Closed paths to the delta's parents reopen before those to other parents | Not measured | |
 
 The first two gain only together. Without the second, one merge in every third epoch took 23 to 31 s, because too many of its members had full windows; with it, none took over 20 s.
 The nodes move to the next era's tree of operations over 32 epochs, which changes 70 edges in each (calculated).
 
 Whole simulations of smaller meshes did not change with the first and third row. At 64 nodes, three seeds merged 761, 717 and 689 tokens/s against 762, 714 and 697. At 512 nodes, one merged 2,681 against 2,690.
+With all rows, 260 nodes in two rounds crossed an era's end with epochs of 15 and 17 s, the latter with a failed view, against a median of 12.5. No window exceeded 84% of the cap.
 
 ## What failed
 
@@ -43,18 +43,19 @@ Whole simulations of smaller meshes did not change with the first and third row.
 | Earlier repairs of all parts | The delta gains 1 s, and the sketches lose it to the additional queries |
 | Earlier repairs only at the upper relays of the delta | No gain |
 | The upper relays push before operations | The delta gains 1.2 s, and the sketches lose 1 s |
-| All parts precede operations | The median part gains 0.7 s. Epochs did not, and the model cannot show the cost to operations |
+| All parts precede operations | The median part gains 0.5 s. Epochs did not, and the model cannot show the cost to operations |
 | Replacing a parent after one miss, or after four | No gain; 18.7 s against 17.9 |
 | 1.85 thresholds of mergers instead of 1.55 | 20.2 s against 19.1 |
 | More children for fast nodes | No gain, and windows 2 kB fuller |
 | No limit on early uploads; no reserve against a merge's last repairs | No gain |
 | Partial averages and repeated votes three blocks ahead | 19.4 s against 19.1 |
+| Closed paths to the delta's parents reopen first (`cbdf2fa3`) | Not measured. Removed, since a large mesh now keeps its paths in a stall. Its other draws showed [a split group](bugs/split-late-group.md) |
 | Operations in a binary tree | 21.0 s against 22.8. Not built, since they would need half as many hops again |
 
 **Timers only move the wait.** The uplinks that relay are busy, so each earlier repair delays a push. A slice that travels alone reaches the quorum in 5.5 s, and four together need 12.
 
 **Longer tasks lose.** I had expected the idle 42% of the trainers to be a gain. A model of the feedback alone (`experiments/task_feedback.py`) has 64 groups with their speeds and churn, the product's `TaskMeter`,
-and a fixed `X` per group. It gives an `S` of 1.13 at 64 nodes and 2.35 at 512, close to the real runs.
+and an assumed `X`. It gives an `S` of 1.13 at 64 nodes and 2.35 at 512, close to the real runs.
 
 | Rule (simulated, three eras) | `S` with an exchange of 28 s | With 36 s |
 |---|---|---|

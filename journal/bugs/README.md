@@ -99,6 +99,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A much larger task stopped training](larger-task-stops-training.md)
 - [A lost lease cost a repair in each of its epochs](lost-lease.md)
 - [Leases of another era delayed an era's first sketches](leases-of-another-era.md)
+- [The members of a late group disagree on whether to send](split-late-group.md)
 - [A slice kept lacking one group](slice-keeps-lacking-a-group.md)
 - [Tasks of a few seconds stayed too small](short-tasks-stay-small.md)
 - [A paused merger exceeds the cap](paused-node-receives-pushes.md)

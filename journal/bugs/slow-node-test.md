@@ -12,6 +12,8 @@
 | 10 epochs, at `9e5a461` | 1.13 | 1.20 | 1.10 | | |
 | 30 epochs, at `17c4de2` | | | 1.18 | | |
 | 10 epochs, at `ddce9e74` | 1.12 | 1.145 | 1.19 | 1.13 | 1.152 |
+| 10 epochs, at `282dda37` | 1.07 | 1.150 | 1.149 | 1.09 | 1.10 |
+| 10 epochs, at `3636624a` | 1.11 | 1.16 | 1.19 | 1.09 | 1.12 |
 
 The test was widened to 30 epochs. Its original ten pass again with today's draws, so it now runs both, with the same seed and limit.
 
@@ -20,3 +22,5 @@ another member. That took seed 0 from 1.17 to 1.13 over ten epochs. Seed 1, and 
 
 **Open.** The 15% is no general bound: eight seeds give 1.07 to 1.19, and three exceed it. Seed 2 over ten epochs is an expected failure in `tests/exchange/test_exchange.py`. Slow nodes apply
 blocks and vote late, so a quorum needs 27 of the 32 fast nodes instead of 27 of 40.
+
+Between the last two rows, the mean of eight seeds rose from 1.11 to 1.12. In four of them, even meshes became 1.4% faster, and those with slow nodes 1% slower. Seed 1 exceeds the limit in both rows.

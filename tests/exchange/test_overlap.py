@@ -82,6 +82,19 @@ def test_sketch_that_appears_near_the_deadline_fails_no_view(monkeypatch):
     assert [entry.certificate.topic.index for entry in entries] == [0] * len(delays)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See journal/bugs/split-late-group.md")
+def test_late_sketch_that_only_one_member_sends_fails_no_view(monkeypatch):
+    """Members measure different hops, and so can disagree on whether the deadline is too close."""
+    delays = {9 + 3 * index: 11 + 0.25 * index for index in range(12)}
+    delay_training_votes(monkeypatch, 3, lambda epoch: delays.get(epoch, 0))
+    simulation, is_closing = start_sized_mesh(DIRECT), InputSet.is_closing
+    sender = simulation.monitor.latest_state.assignments[0].era.groups[3][0]
+    monkeypatch.setattr(InputSet, "is_closing", lambda inputs: inputs._channel.node_id != sender and is_closing(inputs))
+    simulation.run_to_epoch(max(delays))
+    assert [simulation.monitor.chain[epoch].entry.certificate.topic.index for epoch in delays] == [0] * len(delays)
+
+
 def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock():
     simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
     times = defaultdict(dict)
@@ -157,15 +170,6 @@ def test_merger_requests_an_input_at_the_block_after_a_window_that_had_no_room(m
     monkeypatch.setattr(InputSet, "expect_output", lambda inputs, item, _: expect_output(inputs, item, -math.inf))
     assert simulation.run_to_epoch(10)
     assert requests[0] == (8, pytest.approx(0, abs=0.1))
-
-
-def test_parents_of_the_delta_are_the_first_neighbors():
-    simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=4))
-    for exchange in (host.process.core.exchange for host in simulation.hosts):
-        outputs = exchange.epochs[max(exchange.epochs)].assignment.era.exchange.topology.delta_outputs
-        parents = [exchange._channel.resolver.get_parent(get_output_stream(output)) for output in outputs]
-        parents = [parent for parent in parents if parent is not None]
-        assert sorted(exchange.list_neighbors()[: len(parents)]) == sorted(parents)
 
 
 @pytest.mark.slow
