@@ -39,6 +39,9 @@ My first rule asked for 32 per case. With three cases among 130 nodes, about hal
 | 20 of 32, a tenth silent | 1.26 | 1.50 | 1.78 |
 | **12 of 32, a tenth silent** | 0.88 | 1.03 | 1.18 |
 
+With one case of 24 tasks among 64 nodes of the benchmark, six seeds ended 18, 35, 41, 45, 59 and 62 blocks after their last task with a pair, and 26, 26, 26, 28, 29 and 38 with a jury (S).
+In three of them a copier sat on the jury and reported a mismatch, so the usual threshold applied. At 4,000 nodes, that makes the third row common.
+
 **Cost.** A pair that had begun loses its progress, and attackers get that further chance of 0.15% at such a case. The tests are in `tests/chain/test_final_audits.py`. No mesh of real processes has drawn such a jury.
 
 ## What remains

@@ -11,7 +11,8 @@ it. A lost claim waits four epochs for the next attempt.
 **Still open.** Sending receipts to the backup leaders too would shorten the tail, at twice their traffic, but not bound it: up to `f`
 leaders in a row can crash or omit operations, and voters cannot refuse a block for that without halting. No fixed bound holds under faults.
 
-**Test.** `test_credit_arrives_within_five_epochs_although_leaders_crash` in `tests/membership/test_simulated_credit.py`, an expected failure.
+**Test.** `test_credit_arrives_within_five_epochs_although_leaders_crash` in `tests/membership/test_simulated_credit.py`, an expected failure. It runs four seeds, because three of eight
+keep the bound by chance; the others take 6 to 11 epochs.
 
 **Behind NAT.** A member behind a symmetric NAT whose group has no public collector waited eight epochs for two attempts that could not reach it. It now proves its tasks
 at once: of 528 credits, none took over five epochs, against 33 (simulated, 16 nodes, one seed). On three other seeds, 21 to 40 still did. Most of those that we read were tasks that

@@ -88,8 +88,8 @@ def test_mesh_without_faults_needs_no_result_proof():
     assert not any(isinstance(operation, LateProof) for body in bodies for operation in body)
 
 
-def test_credit_arrives_within_five_epochs_although_leaders_crash(request):
-    simulation, delays = start_mesh({}, node_count=16), {}
+def measure_delay_after_leaders_crash(seed):
+    simulation, delays = start_mesh({}, node_count=16, seed=seed), {}
     state = simulation.monitor.latest_state
     for node_id in {state.next_leader, *(assignment.leader for assignment in state.assignments)}:
         simulation.stop_process(simulation.hosts[node_id])
@@ -98,9 +98,14 @@ def test_credit_arrives_within_five_epochs_although_leaders_crash(request):
         for update in iterate_credited_updates(block.state):
             delays.setdefault(update, epoch - update[0])
     assert len(delays) > 100
+    return max(delays.values())
+
+
+def test_credit_arrives_within_five_epochs_although_leaders_crash(request):
+    delays = list(map(measure_delay_after_leaders_crash, range(4)))  # About a third of the seeds keep the bound.
     reason = "the block after a failed view lacks the receipts"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert max(delays.values()) <= 5
+    assert max(delays) <= 5
 
 
 def restart_first_host(simulation):
