@@ -26,8 +26,8 @@ from msgspec.structs import replace
 
 from benchmarks.epoch_time import QUORUM_QUANTILE, create_config, parse_options
 from loom_mesh.chain import transition
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Kind, Topic
-from loom_mesh.chain.state import Assignment
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.overlay.aggregation import Aggregation

@@ -17,8 +17,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from loom_mesh.chain import transition
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Kind
-from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus.hotstuff import Consensus

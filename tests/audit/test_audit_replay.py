@@ -5,6 +5,7 @@ from loom_mesh.audit.replay import replay_case
 from loom_mesh.audit.sampled_merge import MergeInput, SampledMerge, read_sketch_leaves
 from loom_mesh.audit.verify import replay_update
 from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, is_refuted_by_alarm
+from loom_mesh.chain.audit_records import AuditCase, AuditState
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.parts import (
@@ -28,7 +29,6 @@ from loom_mesh.chain.records import (
     hash_statement,
 )
 from loom_mesh.chain.signing import build_vote_message
-from loom_mesh.chain.state import AuditCase, AuditState
 from loom_mesh.crypto.merkle import build_merkle_tree
 from loom_mesh.sync.history.custody import find_audit_retention_start
 

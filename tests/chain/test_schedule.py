@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.epoch_records import Era
 from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachability, get_weight
 from loom_mesh.chain.planner import create_plan, plan_exchange
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Profile
 from loom_mesh.chain.schedule import TrafficSchedule, create_schedule
-from loom_mesh.chain.state import Era
 from loom_mesh.chain.topology import MAX_MERGER_MISS_COUNT
 from loom_mesh.learning.model_config import MODEL_PRESETS
 

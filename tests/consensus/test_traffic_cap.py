@@ -11,8 +11,8 @@ import loom_mesh
 from loom_mesh.chain import transition
 from loom_mesh.chain.assignment import append_assignment
 from loom_mesh.chain.config import MeshConfig, RunConfig
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Kind
-from loom_mesh.chain.state import Assignment
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.pacemaker import Pacemaker

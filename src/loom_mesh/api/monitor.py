@@ -17,8 +17,9 @@ from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline, read_baselin
 from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
 from loom_mesh.api.views import LossesView, LossPoint
 from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.epoch_records import MergedEpoch
 from loom_mesh.chain.records import list_merged_groups
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, MergedEpoch
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.messages import LossReport

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from loom_mesh.audit.replay import replay_case
 from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, is_refuted_by_alarm
+from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.records import Forgery, Mismatch, Operation, Topic, Verdict, list_merged_groups
 from loom_mesh.chain.result_proofs import lacks_commitment
-from loom_mesh.chain.state import AuditCase
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner, TaskCancelledError

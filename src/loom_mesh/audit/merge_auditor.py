@@ -10,9 +10,9 @@ from dataclasses import dataclass, field
 from loom_mesh.audit.merge_input_store import MergeInputStore, create_input_key
 from loom_mesh.audit.replay import get_base_epoch
 from loom_mesh.audit.sampled_merge import InputRequest, MergeInput, SampledMerge
+from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.parts import Slice, create_topic
 from loom_mesh.chain.records import Mismatch, Operation, SketchOpening, Verdict
-from loom_mesh.chain.state import AuditCase
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount

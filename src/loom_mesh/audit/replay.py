@@ -7,8 +7,10 @@ from typing import Generic, TypeVar
 
 from loom_mesh.audit.sampled_merge import read_sketch_leaves
 from loom_mesh.chain.audit_cases import find_replay_start
+from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment, create_task, list_slice_digests
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.parts import build_result, restore_statement
 from loom_mesh.chain.records import (
@@ -22,7 +24,7 @@ from loom_mesh.chain.records import (
     hash_merge_input,
 )
 from loom_mesh.chain.result_proofs import verify_attested_commitment
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, ChainState
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
 from loom_mesh.storage.archive import Archive
 

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterator, Mapping
 
 from loom_mesh.audit.merges import recompute_part
 from loom_mesh.audit.replay import Replayer, TipCursor, compute_next_update, get_base_epoch
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import LedgerEntry
-from loom_mesh.chain.state import Assignment
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner, Update
 from loom_mesh.storage.archive import Archive

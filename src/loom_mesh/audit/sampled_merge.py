@@ -6,6 +6,7 @@ The manifest holds the statement of each last-round merge. That of an earlier me
 from typing import NamedTuple
 
 from loom_mesh.chain.bitmaps import decode_mask
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.parts import (
     ABSENT_LEAF,
     Part,
@@ -26,7 +27,6 @@ from loom_mesh.chain.records import (
     hash_merge_input,
 )
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.topology import Topology
 from loom_mesh.crypto.merkle import build_merkle_tree, compute_merkle_root
 from loom_mesh.learning.interface import Learner

@@ -23,8 +23,9 @@ from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_updat
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.checkpoints import Tip, create_commitment
 from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, is_valid_period_key, list_attested_periods
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Commitment, LedgerEntry, hash_block, list_merged_groups, list_part_digests
-from loom_mesh.chain.state import Assignment, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.errors import ChainError

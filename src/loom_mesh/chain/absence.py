@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from loom_mesh.chain.assignment import count_required_leaders
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.caching import cache_recent_calls
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Absence, Attendance, Certificate, Kind, Operation, Presence, Topic
 from loom_mesh.chain.signing import Verifier, build_operation_message
-from loom_mesh.chain.state import Assignment, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 
 EVICTION_MISS_COUNT = 12

@@ -7,12 +7,14 @@ from fractions import Fraction
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
+from loom_mesh.chain.audit_records import AuditCase, AuditState
 from loom_mesh.chain.beacon import draw_integer, shuffle_nodes
 from loom_mesh.chain.candidates import select_candidates
 from loom_mesh.chain.config import MeshConfig
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Forgery, Kind, Mismatch, Verdict, hash_merge_input, hash_statement
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment, AuditCase, AuditState, ChainState
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.thresholds import compute_frozen_threshold
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, RESIDUAL_WINDOW_EPOCHS, find_sketch_start

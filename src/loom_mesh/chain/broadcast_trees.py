@@ -17,11 +17,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.epoch_records import Era
 from loom_mesh.chain.eras import NOTICE_EPOCHS
 from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE
 from loom_mesh.chain.relay_tree import CONNECTABLE, Floats, Integers, RelayTree, TreeShape
-from loom_mesh.chain.state import ChainState, Era
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.tree_keys import draw_tree_keys
 from loom_mesh.chain.vote_tree import get_aggregators
 

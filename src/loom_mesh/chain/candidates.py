@@ -6,8 +6,9 @@ A leader knows its own beacon value, and k colluding leaders in a row know k of 
 from msgspec.structs import replace
 
 from loom_mesh.chain.caching import cache_latest_call
+from loom_mesh.chain.epoch_records import Roster
 from loom_mesh.chain.node_ids import toggle_nodes
-from loom_mesh.chain.state import ChainState, Roster
+from loom_mesh.chain.state import ChainState
 
 LAG_EPOCHS = 16
 

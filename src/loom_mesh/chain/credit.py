@@ -13,6 +13,7 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask, select_members
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import (
     MAX_PERIOD_EPOCHS,
     MAX_TALLY_LENGTH,
@@ -24,7 +25,7 @@ from loom_mesh.chain.records import (
     Topic,
 )
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
+from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key, verify_update_signature

@@ -17,6 +17,7 @@ from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.caching import cache_latest_call
 from loom_mesh.chain.candidates import LAG_EPOCHS, select_candidates
 from loom_mesh.chain.config import MeshConfig
+from loom_mesh.chain.epoch_records import MAX_UNMATCHED_FOUNDER_COUNT, Era
 from loom_mesh.chain.forgery_budget import (
     choose_group_count,
     compute_early_limit,
@@ -28,7 +29,7 @@ from loom_mesh.chain.links import compute_relay_factor, encode_link, get_reachab
 from loom_mesh.chain.planner import plan_exchange
 from loom_mesh.chain.profile_table import IntegerArray
 from loom_mesh.chain.reachability import is_public
-from loom_mesh.chain.state import MAX_UNMATCHED_FOUNDER_COUNT, ChainState, Era
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.task_sizes import list_slow_members
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT, compute_frozen_threshold, count_hostile_nodes
 from loom_mesh.crypto.hashing import hash_values

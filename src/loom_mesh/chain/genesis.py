@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.epoch_records import TrainingControls
 from loom_mesh.chain.planner import Plan, create_plan, validate_group_count
 from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, Reachability
 from loom_mesh.chain.records import (
@@ -28,7 +29,6 @@ from loom_mesh.chain.records import (
     build_possession_message,
     hash_public_key,
 )
-from loom_mesh.chain.state import TrainingControls
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme

@@ -15,8 +15,9 @@ from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT
 from loom_mesh.chain.bitmaps import build_mask, select_members
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES
 from loom_mesh.chain.credit import list_creditable_epochs
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import KEY_HASH_BYTES, RUN_PREFIX_BYTES, Commitment, OpenTasks
-from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
+from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, find_change_start
 
 CURRENT_RUN = b""  # The `run_prefix` of a row until its run has ended.

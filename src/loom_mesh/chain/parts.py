@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import (
     COMMITMENT_BYTES,
     PROOF_NODE_BYTES,
@@ -22,7 +23,6 @@ from loom_mesh.chain.records import (
     hash_merge_input,
     hash_statement,
 )
-from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.topology import Topology
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.crypto.merkle import build_merkle_tree, compute_merkle_root

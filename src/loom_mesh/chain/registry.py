@@ -10,6 +10,7 @@ from loom_mesh.chain.admission_ids import derive_admission_id
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE as MIN_REGISTRY_SIZE
 from loom_mesh.chain.departures import select_departures, select_public_nodes
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.node_ids import NodeIds
 from loom_mesh.chain.records import (
@@ -24,7 +25,7 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.signing import Verifier, build_operation_message, has_proven_transport_key, hash_join
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Assignment, Ban, ChainState, Offence
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Ban, ChainState, Offence
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.signatures import SignatureScheme
 

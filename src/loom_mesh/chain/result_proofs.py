@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.bitmaps import build_mask
 from loom_mesh.chain.checkpoints import create_commitment_salt, hash_update_key
 from loom_mesh.chain.credit import list_creditable_epochs
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
     add_commitments,
@@ -22,7 +23,7 @@ from loom_mesh.chain.open_credit import (
 )
 from loom_mesh.chain.records import COMMITMENT_BYTES, Forgery, LateProof, OpenTasks, hash_statement
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Assignment, ChainState, CreditPeriod
+from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import verify_update_signature
 

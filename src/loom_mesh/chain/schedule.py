@@ -17,9 +17,9 @@ import numpy as np
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.byte_table import VOTE_BYTES
+from loom_mesh.chain.epoch_records import Era
 from loom_mesh.chain.links import get_reachability, get_weight
 from loom_mesh.chain.reachability import can_connect, is_public
-from loom_mesh.chain.state import Era
 from loom_mesh.chain.tree_builder import FORWARDING_DELAY, Tree, build_trees
 
 MIN_RELAY_WEIGHT = 0.6  # Slower nodes receive last, and collect no votes.

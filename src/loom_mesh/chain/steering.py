@@ -7,9 +7,10 @@ from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
+from loom_mesh.chain.epoch_records import TrainingControls
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import AdoptWeights, Authority, Block, ChangeTraining, Steering, Upgrade
-from loom_mesh.chain.state import ChainState, TrainingControls
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme

@@ -15,11 +15,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.epoch_records import Assignment, Era
 from loom_mesh.chain.node_ids import create_id_array
 from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import BlockContent, Certificate, Kind, Lateness, TaskDeclaration, Topic
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Assignment, ChainState, Era, TaskFeedback
+from loom_mesh.chain.state import ChainState, TaskFeedback
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 
 # Of a group, the share that keeps up besides the threshold. A slower member loses the private state, so it cannot

@@ -13,10 +13,12 @@ from loom_mesh.chain.assignment import (
     record_omissions,
 )
 from loom_mesh.chain.audit_cases import advance_audits, list_unsampled_assignments
+from loom_mesh.chain.audit_records import AuditState
 from loom_mesh.chain.beacon import build_beacon_message, derive_initial_beacon
 from loom_mesh.chain.candidates import advance_candidates
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_expired, is_settled
+from loom_mesh.chain.epoch_records import MergedEpoch, Roster
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.node_ids import NodeIds
 from loom_mesh.chain.open_credit import (
@@ -43,14 +45,7 @@ from loom_mesh.chain.records import (
     list_merged_groups,
 )
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import (
-    RECENT_EPOCH_COUNT,
-    Account,
-    AuditState,
-    ChainState,
-    MergedEpoch,
-    Roster,
-)
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, ChainState
 from loom_mesh.chain.steering import add_restore_point, has_training_ended
 from loom_mesh.chain.task_sizes import advance_task_feedback
 from loom_mesh.chain.thresholds import compute_quorum, has_leader

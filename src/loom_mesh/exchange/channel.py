@@ -8,11 +8,11 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.schedule import TrafficSchedule
-from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.tree_builder import Tree
 from loom_mesh.exchange.peers import BACKUP_COUNT, PeerSelector
 from loom_mesh.exchange.streams import (

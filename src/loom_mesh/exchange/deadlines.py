@@ -8,7 +8,8 @@ is awaited only while that costs the others less than the omission.
 import math
 from collections.abc import Collection
 
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Assignment
+from loom_mesh.chain.epoch_records import Assignment
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT
 from loom_mesh.exchange.channel import MIN_WAIT_TASKS, Channel
 
 MIN_PROMPT_OMISSION_GROUP_COUNT = 8  # With fewer groups, one that a block has omitted is awaited once more.

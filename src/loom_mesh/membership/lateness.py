@@ -1,8 +1,8 @@
 """Lets a group attest that its task is too large. It takes as many signers as an update, so attackers cannot."""
 
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Aggregate, Lateness
-from loom_mesh.chain.state import Assignment
 from loom_mesh.chain.task_sizes import get_lateness_topic, is_lateness_due
 from loom_mesh.network.messages import LatenessVote
 from loom_mesh.overlay.local_state import LocalState

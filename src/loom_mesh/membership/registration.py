@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, count_due_misses
 from loom_mesh.chain.admission import Ticket, compute_expiry_epoch, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import (
     Aggregate,
     Departure,
@@ -21,7 +22,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
 from loom_mesh.chain.signing import prove_transport_key
-from loom_mesh.chain.state import Assignment, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.witnesses import expects_reports
 from loom_mesh.overlay.local_state import LocalState

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections import deque
 
-from loom_mesh.chain.state import Assignment
+from loom_mesh.chain.epoch_records import Assignment
 
 SAMPLE_COUNT = 7
 MAX_INTERVAL_TASKS = 128

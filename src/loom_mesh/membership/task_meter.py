@@ -12,8 +12,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import MAX_PACE_MILLISECONDS, TaskDeclaration
-from loom_mesh.chain.state import Assignment, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.task_sizes import LATENESS_SAMPLE_COUNT, MIN_TASK_APPLY_RATIO
 from loom_mesh.overlay.local_state import LocalState
 

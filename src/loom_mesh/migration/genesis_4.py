@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
+from loom_mesh.chain.epoch_records import TrainingControls
 from loom_mesh.chain.genesis import InheritedState, Member, Predecessor
 from loom_mesh.chain.records import (
     AdoptWeights,
@@ -20,7 +21,6 @@ from loom_mesh.chain.records import (
     Profile,
     Steering,
 )
-from loom_mesh.chain.state import TrainingControls
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.errors import ChainError

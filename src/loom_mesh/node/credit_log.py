@@ -4,8 +4,9 @@ import math
 
 from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS
 from loom_mesh.chain.credit_status import get_credit_status, iterate_credited_updates
+from loom_mesh.chain.epoch_records import MergedEpoch
 from loom_mesh.chain.records import Commitment
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, MergedEpoch
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 
 MAX_REFUSAL_COUNT = 256
 _NO_RECEIPT_REASON = "no receipt that lists this node has reached the chain"

@@ -17,8 +17,8 @@ from typing import NamedTuple
 from loom_mesh.api.status import MAX_IDLE_EPOCH_COUNT
 from loom_mesh.audit.replay import TipCursor
 from loom_mesh.chain.checkpoints import Tip, create_task
+from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.eras import find_scheduled_start
-from loom_mesh.chain.state import Assignment
 from loom_mesh.errors import ChainError
 from loom_mesh.exchange.service import MAX_TASK_GROWTH
 from loom_mesh.learning.data.config import DataError, DataUnavailableError

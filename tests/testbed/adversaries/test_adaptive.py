@@ -3,7 +3,7 @@
 import pytest
 
 from loom_mesh.chain import assignment
-from loom_mesh.chain.state import Assignment, Roster
+from loom_mesh.chain.epoch_records import Assignment, Roster
 from loom_mesh.network.paths import PathManager
 from loom_mesh.node.effect_router import EffectRouter
 from loom_mesh.overlay.effects import IgnoreSender

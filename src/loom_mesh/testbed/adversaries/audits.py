@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.records import (
     COMMITMENT_BYTES,
     Certificate,
@@ -12,7 +13,6 @@ from loom_mesh.chain.records import (
     Operation,
     Verdict,
 )
-from loom_mesh.chain.state import AuditCase
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Contribution, Message
 from loom_mesh.node.environment import JobQueue
