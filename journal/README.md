@@ -82,6 +82,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [The time to an eviction](eviction-time.md)
 - [Revocable credit on one counter](revocable-credit.md)
 - [Why full windows still exceeded the cap](cap-margins.md)
+- [The cap in long epochs, and the collapse after a partition](long-epochs-and-the-cap.md)
 - [One traffic budget](traffic-budget.md)
 - [Gossip rounds among many groups](exchange-rounds.md)
 - [Deadlines that a whole group shares](exchange-deadlines.md)

@@ -65,6 +65,8 @@ Without the changes to grants, closing paths, uploads and advance openings, a re
 
 ## What still exceeds the cap
 
+[Later changes](long-epochs-and-the-cap.md) moved these limits.
+
 **The cap does not hold by construction.** A node that has closed every account still receives 150 to 300 bytes a second: keepalives, first contacts, polls and leased parts.
 It closes about 10 kB below the cap, which lasts 35 to 65 s. An epoch that lasts longer than that after its busiest nodes have filled has overruns.
 

@@ -1,0 +1,92 @@
+# The cap in long epochs, and the collapse after a partition
+
+This continues [the margins](cap-margins.md). The cap is 81.4 kB. Figures are simulated, with one seed each, unless they are labelled otherwise.
+`benchmarks/long_epochs.py` injects long epochs into 700 nodes with a payload of 7.5 kB, whose mergers carry about what they do among 4,000.
+
+## Problem
+
+Two real runs of 4,000 nodes were invalid because of one epoch of about 80 s each. One merger that had just caught up exceeded the cap in a healthy epoch, and
+another node reached 99.9%. A run to the target has 2.7 million windows.
+
+Of the 100 fullest real windows outside the slow epoch, **99 were at mergers with one or two more roles**. They carried 29 kB of parts. Rescaling those bytes gives (calculated):
+
+| Payload | Worst window outside the slow epoch | Windows over 76 kB there | Overruns in the slow epoch |
+|---|---|---|---|
+| 6,000 | 82.0 | 147 | 11 |
+| 5,500 | 78.8 | 19 | 2 |
+| 5,000 | 76.0 | 0 | 2 |
+
+That overstates the gain. Nodes refill some of it with uploads, and below 5,600 bytes the planner cuts three slices instead of four, which makes a merge's inputs larger.
+
+A trace of every datagram showed what the twelve fullest nodes paid in an epoch of 80 s. They held 64 kB after 30 s. After their accounts for parts had closed, they paid 22 kB more:
+6.2 for keepalives, 3.7 for parts, 1.8 for votes, 1.4 for notices, 1.3 for handshakes and 0.9 for polls. No item dominates.
+
+## Changes
+
+| Change | Evidence | Gain by itself |
+|---|---|---|
+| A full node revokes all of its parents at once | Each parent got one more part through, since a notice only answered a message | Up to one epoch's inputs, 8 to 12 kB (calculated) |
+| A merger that has caught up skips the merges under way, if its group has reserves | The real overrun received 35 kB of parts | Two epochs' inputs (calculated) |
+| Reserves merge for the aggregators that refuse no vote | They are the first to overrun when views fail after their votes | One epoch's inputs, at 1% of the nodes (calculated) |
+| A full leader still proposes | The block of view 2 never left its leader, so the epoch took 144 s | Not measured alone |
+| A full aggregator still reports | It received the 36 votes that its revocation came too late for, and then could not send 150 bytes | Two failed views and the default block: 144 s and 112 overruns, against 170 s and 173. The first three changes are in that too |
+| Relays stop forwarding at 69 kB instead of 74 | Three of twelve real overruns were relays, by under 1 kB | Up to 5 kB (calculated) |
+| Polls of an overdue epoch go to neighbors, but for every sixth round | They were 60% of the first contacts at public nodes | 520 new paths instead of 1,656. An aggregator pays 0.6 kB more |
+| An overdue public node leaves 4 kB for first contacts | Both real overruns after crashes of a tenth of the nodes were public, with 16 to 19 kB of transport | Its eight fullest windows: 73.5 kB instead of 75.1, in 60 s |
+| Serving leaves room for the table's bytes of a new role | Mergers served 6 kB in an era's first epochs (real) | Not measured |
+
+## The worst window by the length of the epoch
+
+Rows differ in their seeds, and the protocol changed between them. Within a row, the seed and the fault are the same.
+
+| Fault | Before: seconds, worst kB, overruns | After |
+|---|---|---|
+| A silent leader for 50 s, with a tenth of the nodes down | Not run | 60, 76, 0 |
+| A silent leader for 70 s | 80, 82, 1 | 79, 79, 0 |
+| A silent leader for 45 s, and two more views fail | 79, 83, 1 | 80, 77, 0 |
+| Three views fail after their votes | 87, 119, 32 | 77, 99, 8 |
+| A silent leader for 85 s | 94, 81, 0 | 96, 89, 4 |
+| A silent leader for 105 s | 207, 164, 255 | 115, 86, 5 |
+
+So the limit moved from about 60 s to about 80 s, and the cliff at 100 s is gone. **The cap still does not hold by construction.** One row got worse: idle parents received notices that
+prevented nothing, 1 kB per aggregator. They now get none while no part arrives, but that row was not repeated.
+
+## The collapse after a partition
+
+A real mesh of 4,000 lost 40% of its nodes for 84 s. Its next six blocks took 114 to 332 s, and it had not recovered when we stopped it. Each failed epoch caused the next:
+
+| Loop | Change |
+|---|---|
+| Leaders named operations that full relays had dropped | Their bodies travel inline after a failure |
+| 175 s into an epoch, all nodes stopped their keepalives. The next window then needed 15 new paths per node, and the grants of credit were lost too | From 128 nodes on, paths stay open. They cost 40 bytes a second, which a pause's allowance covers |
+| An overdue window could open three paths for parts | After an epoch of over 95 s, three times as many, until a window ends on time |
+| Full aggregators refused the timeouts until their renewal, at 237 s | From 128 nodes on, nobody refuses a vote after about 95 s, or in a later view during that recovery |
+| They refused a commit for 30 s | Nor once the commit of a later view is four phases late |
+| Three blocks without a delta counted as misses of every merge, so all merges moved, with 2,400 new paths among 400 nodes | Such blocks count no miss |
+
+The same partition of 400 nodes, with the first change in every row. The epochs after it, in seconds:
+
+| With | Epochs |
+|---|---|
+| Open paths, more openings, and no refusals after 95 s | 95, 97, 63, 14 |
+| Also no refusal of a late commit, or in the next window | 60, 51, 110, 65. All merges moved before the third |
+| Also a lasting recovery, and no moves | 68, 25, 25, 25, 27, 25, 16 |
+
+The last run had only two blocks without a delta, so it does not show the gain of the last change; a small test does. The first epoch after the partition still has 85 overruns, of up to 126 kB.
+
+## Wrong guesses
+
+- **Leases between nodes behind NAT would halve the keepalives.** They were built in `7e9ea2d1`, and saved an aggregator 0.6 kB of 9.5 in 95 s. Any poll or vote ends a lease, and each one obliges its
+  sender for two minutes. That does not justify a path that breaks when a provider's NAT lies beyond the hop limit.
+- **Reports are too small to need a level.** At the level of own votes, full aggregators sent 3 to 5 kB of them in a stuck view. They now stop at 74 kB.
+- **A full window predicts the next one,** so that feedback could shed uploads. Two of the three real overruns after crashes followed a window under 66 kB.
+- **High churn gives a short simulation the load of a large mesh.** At 150% an hour, dead nodes left a bare quorum within 14 epochs, and the epochs of 130 s looked like a collapse of the budget.
+- **Refusing votes protects the cap.** It protects a few busy nodes for a minute. Once a fifth of the aggregators are full, each refusal lengthens the epoch for all nodes.
+
+## What remains
+
+- A full aggregator pays 100 bytes a second for keepalives, and a full public node about as much for first contacts. Only a known timeout of the router would lower the former.
+- A root that cannot complete a certificate receives reports without bound: 26 kB in 80 s among 160 nodes.
+- A new parent keeps its credit until it has sent one part, so a node that lags into a new era can still receive an epoch's inputs while it is full.
+- Real crashes of a tenth of 4,000 nodes gave epochs of about 50 s and two overruns, of 1% and 4%, before the room for first contacts.
+- The window after a slow epoch spends 4 to 8 kB on polls. It carries few parts, so this caused no overrun.
