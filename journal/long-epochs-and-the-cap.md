@@ -31,7 +31,7 @@ A trace of every datagram showed what the twelve fullest nodes paid in an epoch 
 | A full leader still proposes | The block of view 2 never left its leader, so the epoch took 144 s | Not measured alone |
 | A full aggregator still reports | It received the 36 votes that its revocation came too late for, and then could not send 150 bytes | Two failed views and the default block: 144 s and 112 overruns, against 170 s and 173. The first three changes are in that too |
 | Relays stop forwarding at 69 kB instead of 74 | Three of twelve real overruns were relays, by under 1 kB | Up to 5 kB (calculated) |
-| Polls of an overdue epoch go to neighbors, but for every sixth round | They were 60% of the first contacts at public nodes | 520 new paths instead of 1,656. An aggregator pays 0.6 kB more |
+| Polls of an overdue epoch go to neighbors, but for every sixth round | They were two thirds of the first contacts at public nodes | 520 new paths instead of 1,656. An aggregator pays 0.6 kB more |
 | An overdue public node leaves 4 kB for first contacts | Both real overruns after crashes of a tenth of the nodes were public, with 16 to 19 kB of transport | Its eight fullest windows: 73.5 kB instead of 75.1, in 60 s |
 | Serving leaves room for the table's bytes of a new role | Mergers served 6 kB in an era's first epochs (real) | Not measured |
 
@@ -76,12 +76,12 @@ The last run had only two blocks without a delta, so it does not show the gain o
 
 ## Wrong guesses
 
-- **Leases between nodes behind NAT would halve the keepalives.** They were built in `7e9ea2d1`, and saved an aggregator 0.6 kB of 9.5 in 95 s. Any poll or vote ends a lease, and each one obliges its
+- **Leases between nodes behind NAT would halve the keepalives.** They were built in `7e9ea2d1`, and saved an aggregator 0.6 kB of 9.5 in 95 s. Probably polls and votes end most leases, and each one obliges its
   sender for two minutes. That does not justify a path that breaks when a provider's NAT lies beyond the hop limit.
 - **Reports are too small to need a level.** At the level of own votes, full aggregators sent 3 to 5 kB of them in a stuck view. They now stop at 74 kB.
 - **A full window predicts the next one,** so that feedback could shed uploads. Two of the three real overruns after crashes followed a window under 66 kB.
 - **High churn gives a short simulation the load of a large mesh.** At 150% an hour, dead nodes left a bare quorum within 14 epochs, and the epochs of 130 s looked like a collapse of the budget.
-- **Refusing votes protects the cap.** It protects a few busy nodes for a minute. Once a fifth of the aggregators are full, each refusal lengthens the epoch for all nodes.
+- **Refusing votes protects the cap.** It protects a few busy nodes for a minute. Once many aggregators are full, each refusal lengthens the epoch for all nodes.
 
 ## What remains
 
@@ -89,4 +89,5 @@ The last run had only two blocks without a delta, so it does not show the gain o
 - A root that cannot complete a certificate receives reports without bound: 26 kB in 80 s among 160 nodes.
 - A new parent keeps its credit until it has sent one part, so a node that lags into a new era can still receive an epoch's inputs while it is full.
 - Real crashes of a tenth of 4,000 nodes gave epochs of about 50 s and two overruns, of 1% and 4%, before the room for first contacts.
+- Nine views that fail after their votes, among 24 nodes on home links, last about 200 s. The worst windows of ten seeds were 74 to 118 kB before these changes, and 74 to 113 after.
 - The window after a slow epoch spends 4 to 8 kB on polls. It carries few parts, so this caused no overrun.

@@ -175,7 +175,7 @@ def simulate_benchmark(node_count):
 
 
 @pytest.mark.slow
-def test_mesh_merges_again_within_two_epochs_of_three_default_blocks(monkeypatch, request):
+def test_mesh_merges_again_within_two_epochs_of_three_default_blocks(monkeypatch):
     simulation = simulate_benchmark(node_count=96)
     drop_locks(monkeypatch, VIEWS_PER_ROUND, epochs=(8, 9, 10))
     assert simulation.run_to_epoch(17)
@@ -183,9 +183,6 @@ def test_mesh_merges_again_within_two_epochs_of_three_default_blocks(monkeypatch
     assert [chain[epoch].entry.block.view for epoch in (8, 9, 10)] == [VIEWS_PER_ROUND] * 3
     assert all(len(chain[epoch].entry.manifest) == len(chain[7].entry.manifest) > 0 for epoch in range(13, 18))
     assert chain[17].time - chain[12].time < 5 * (chain[10].time - chain[7].time) / 3 / 2
-    assert all(item.invariant == "traffic" and item.time < chain[12].time for item in records.violations)
-    reason = "P5: the windows of consecutive default blocks exceed the cap"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert records.violations == []
 
 
