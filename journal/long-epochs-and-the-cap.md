@@ -74,6 +74,8 @@ The same partition of 400 nodes, with the first change in every row. The epochs 
 
 The last run had only two blocks without a delta, so it does not show the gain of the last change; a small test does. The first epoch after the partition still has 85 overruns, of up to 126 kB.
 
+4,000 real processes, without the last row's changes, took 133, 37, 36, 29 and 20 s after such a partition, all with deltas. The first two had 87 overruns together.
+
 ## Wrong guesses
 
 - **Leases between nodes behind NAT would halve the keepalives.** They were built in `7e9ea2d1`, and saved an aggregator 0.6 kB of 9.5 in 95 s. Probably polls and votes end most leases, and each one obliges its
