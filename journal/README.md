@@ -123,6 +123,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Old epochs on few nodes](history-replicas.md)
 - [Catching up inside the traffic cap](catch-up.md) †
 - [The steady state of churn at 4,000 nodes](steady-churn.md)
+- [Downloads in an old mesh of 4,000 nodes](download-supply.md)
 - [Opening and continuing runs of genesis version 2](released-data.md)
 - [Verifying a chain on many cores](chain-verification.md) †
 
@@ -137,6 +138,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Keeping a node process light and responsive](node-runtime.md) †
 - [The CPU time of a node at a registry of 4,000](node-cpu.md)
 - [The test bed at 4,000 nodes](testbed-at-scale.md)
+- [The verdict of a long run](final-checks.md)
 - [One scenario format, home routers and a progress verdict](one-scenario-format.md)
 - [The test bed's network and checker](testbed.md) †
 - [A simulator that reaches 10,000 nodes and can fail](simulator-design.md) †

@@ -80,7 +80,9 @@ These meshes have few full nodes, so they show only that the guarantees were not
 Real, 4,000 nodes, with the changes of priority and quotas: a download of 0.5 MB took 11 epochs at the median, and one of 0.9 MB 14. Serving was 0.5 kB of the mean window at epoch 40.
 When a backlog of operations raised the median window to 52 kB, the nodes in catch-up grew from 80 to 190, as the table of supply predicts.
 
-## What remains
+## What remained
+
+[A later entry](download-supply.md) addresses the first and the last point.
 
 - A newcomer receives about 60 kB per epoch of entries and deltas (real), and 170 kB of a snapshot (simulated), against 8 kB of growth. Its 96 servers could give 400 kB. It finds
   only three sources per round of queries, and a chunk waits 5 to 16 s behind the exchange while later entries wait for it. Expect 20 to 50 epochs per download and about 3,750 registered nodes.

@@ -1,6 +1,6 @@
 """Which nodes serve downloads. A large mesh has so many that each needs to give only its spare bytes.
 
-See journal/steady-churn.md.
+See journal/steady-churn.md and journal/download-supply.md.
 """
 
 from collections.abc import Set
