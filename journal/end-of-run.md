@@ -50,3 +50,7 @@ One replay of up to an era, in about half of the runs of 4,000 nodes. The weight
 `pending_audit_count`. Its final checks replay the updates themselves.
 
 Jurors that joined after a case's first base give no verdict, since they fetch no old bases. Neither does one whose replay a restart keeps interrupting. Both are missing from the table above.
+
+**One false mismatch can undo the gain.** At 10% hostile, 97% of the juries hold an attacker, against 19% of the pairs, and its mismatch raises the threshold to 20. Unlike a pair, a jury neither prefers the era's members
+nor replaces a stopped juror. With 30% churn an hour and epochs of 18 s, it misses 20 valid verdicts in 48% of the cases of 128 tasks, and in 5% of those of 64 (C, binomial; a juror is honest, and ran during both
+the tasks and the replay). The case then waits for its deadline, and three such juries raise the alarm of an undecided audit. Jurors that fetch their bases would remove about half of those absences.
