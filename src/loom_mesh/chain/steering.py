@@ -118,6 +118,11 @@ def has_training_ended(state: ChainState) -> bool:
     return not (has_tasks_left or controls.is_paused or awaits_adoption)
 
 
+def has_final_weights(state: ChainState) -> bool:
+    """Return whether the block of the last task is final too."""
+    return has_training_ended(state) and not state.assignments[0].has_task
+
+
 def find_upcoming_adoption(state: ChainState) -> AdoptWeights | None:
     if state.epoch < state.controls.adoption_epoch:
         return state.controls.adoption

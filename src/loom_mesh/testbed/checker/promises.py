@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterable, Iterator
 
 from loom_mesh.chain.bitmaps import decode_mask
-from loom_mesh.chain.steering import has_training_ended
+from loom_mesh.chain.steering import has_final_weights
 from loom_mesh.testbed.checker.history import (
     ChainEvaluated,
     FaultChanged,
@@ -136,7 +136,7 @@ def _has_ended_at_target(history: History, chain: RecordedChain) -> bool:
     """Return whether certified weights have the lowest target loss, and the chain itself has ended the training."""
     scenario, losses = history.scenario, history.collect_losses().values()
     is_reached = scenario.ends_at_target_loss and min(losses, default=math.inf) <= min(scenario.target_losses)
-    return is_reached and has_training_ended(chain.states[-1])
+    return is_reached and has_final_weights(chain.states[-1])
 
 
 def check_pause_and_resumption(history: History, chain: RecordedChain) -> Iterator[str]:

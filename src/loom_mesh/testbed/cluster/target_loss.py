@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.credit import is_settled
 from loom_mesh.chain.records import ChangeTraining, Steering
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import build_steering_message, has_training_ended
+from loom_mesh.chain.steering import build_steering_message, has_final_weights
 from loom_mesh.storage.files import write_atomic_file
 from loom_mesh.testbed.cluster.population import Population
 from loom_mesh.testbed.cluster.supervisor import Supervisor
@@ -27,6 +27,6 @@ def request_end_of_training(population: Population, supervisor: Supervisor, stat
 
 def awaits_only_audits(state: ChainState) -> bool:
     """Such an audit can last as long as an era, and the final checks replay its updates too."""
-    if not (state.audits.pending and has_training_ended(state)) or state.assignments[0].has_task or state.is_finished:
+    if not (state.audits.pending and has_final_weights(state)) or state.is_finished:
         return False
     return all(is_settled(period, state.epoch) for period in state.credit_periods)
