@@ -80,3 +80,6 @@ The test is `test_tasks_before_a_crash_do_not_expire_while_their_owner_loses_eve
 - It lands a median of 9 epochs after its period, not within the 7 of `count_credit_delay_epochs`. So the oldest task of a period waits about 41 epochs (R, before this change).
 - I expected the late members to fill the table of open credit. Present owners level off at about 80 kB. What grows is the rows of keys that never return, by 100 bytes per block, and the commitments that those keep, by 450:
   about 0.45 MB in 830 blocks (C, from 129 real ones). Keeping fewer commitments would forfeit the last tasks of a node that does return.
+
+A range may repeat a member's index, and `count_listed_updates` counts each repetition. So a hostile first collector can credit only itself with a receipt that ranks almost as high as the second collector's,
+and relays hold that one back while the first is pending. That can delay the period's credit until the next attempt (from the code).
