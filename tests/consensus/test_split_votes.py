@@ -77,18 +77,22 @@ def test_third_leader_keeps_the_delta_after_it_has_voted_for_one_of_two_blocks(s
         if contribution.topic != Topic(Kind.PREPARE, EPOCH, 1):
             handle_contribution(consensus, sender, contribution)
 
-    def equivocate_in_second_view(consensus, view, block):
-        if (consensus.log.epoch, view) == (EPOCH, 1):
-            sibling = consensus._sign_proposal(view, replace(block, weights_root=bytes(32)))
-            consensus._outbox.call_later(1, functools.partial(consensus.accept_proposal, sibling))
+    def record_proposal(consensus, view, block):
+        if consensus.log.epoch == EPOCH:
+            proposals[view] = consensus, block
         if (consensus.log.epoch, view) != (EPOCH, 0):
             send_proposal(consensus, view, block)
 
-    monkeypatch.setattr(Consensus, "_send_proposal", equivocate_in_second_view)
+    proposals = {}
+    monkeypatch.setattr(Consensus, "_send_proposal", record_proposal)
     monkeypatch.setattr(Consensus, "handle_contribution", drop_second_view_votes)
     monkeypatch.setattr(Consensus, "sign_template", lambda *_: None)
+    assert simulation.run_until(lambda: 1 in proposals)
+    consensus, block = proposals[1]
+    third_leader = simulation.hosts[consensus.local.state.assignments[0].get_leader(2)].process.core
+    assert simulation.run_until(lambda: third_leader.consensus.instance.log.prepared_view == 1)
+    consensus.accept_proposal(consensus._sign_proposal(1, replace(block, weights_root=bytes(32))))
     assert simulation.run_to_epoch(EPOCH)
-    assert len(list_event_times(simulation, "voted", epoch=EPOCH, view=1)) == len(simulation.hosts)
     entry = simulation.monitor.chain[EPOCH].entry
     assert entry.block.view == 2 and entry.manifest
 
