@@ -16,8 +16,12 @@ leaders named the same backlog. Closed paths, which kept the delta from spreadin
 | This fix | 155\*, 118, 140, 253\*, 26, 19 | 213 |
 | Also open paths and accepted votes, but empty blocks still moved all merges | 122\*, 34, 117\*, 33, 203\*, 313\* | 197 |
 | Also a full wait for the delta after an empty block, at nodes that only hold their own result | 122\*, 34, 120\*, 29, 137\*, 293 | 138 |
+| The release's rules, in which empty blocks move no merges | 122\*, 50, 100\*, 35, 144, 320\* | 152 |
 
-The last change was not merged, since it gave no clear gain. Without it, a node whose group's attestation was lost ends that wait at once and opens the later views early. That affected 5% of the real nodes.
+**At that churn, the mesh still does not recover within five blocks,** and its registry keeps ever more stopped nodes. At the benchmark's churn, 4,000 real processes with the third row's rules took 133 s for the
+partition's epoch, and then 37, 36, 29 and 20 s, all with deltas. 87 windows exceeded the cap.
+
+The fourth row's change was not merged, since it gave no clear gain. Without it, a node whose group's attestation was lost ends that wait at once and opens the later views early. That affected 5% of the real nodes.
 
 **Cost.** Joins and receipts wait for two more blocks. The smallest meshes, which promise prompt credit, keep their whole bodies. The second block after a failed one names the backlog again, and its first view can still fail.
 
