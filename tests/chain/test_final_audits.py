@@ -4,6 +4,7 @@ import pytest
 
 from loom_mesh.chain import audit_cases
 from loom_mesh.chain.audit_cases import AUDITOR_COUNT, JURY_SIZE, SAMPLING_DELAY_EPOCHS
+from loom_mesh.chain.credit import is_settled
 from loom_mesh.chain.thresholds import compute_tail_probability
 from tests.chain.test_audit_cases import create_approval
 from tests.chain.test_credit_and_bans import create_receipt, create_verdicts
@@ -89,3 +90,14 @@ def test_cases_keep_their_pairs_if_their_juries_would_overlap(create_chain, monk
     while not (cases := append_block(chain).audits.pending):
         assert not chain.state.is_finished
     assert [len(case.auditors) for case in cases] == [AUDITOR_COUNT] * 2
+
+
+def test_run_ends_without_waiting_for_a_replay_once_its_weights_and_credit_are_final(start_chain, request):
+    chain = start_chain(4)
+    for _ in range(32):
+        if append_block(chain).is_finished:
+            break
+    assert all(is_settled(period, chain.state.epoch) for period in chain.state.credit_periods)
+    reason = "the run waits for the replay of a sampled audit, which takes up to an era"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert chain.state.is_finished

@@ -79,6 +79,23 @@ def test_members_with_different_backlogs_share_one_further_receipt(simulation):
     assert not list_operations(simulation, LateProof)
 
 
+def test_task_that_is_finished_in_time_is_credited_within_the_promised_delay(simulation, request):
+    """The delay is `count_credit_delay_epochs`, which is 39 among 4,000 nodes."""
+    assert simulation.run_to_epoch(6)
+    host = simulation.hosts[-1]
+    assert 1 in host.process.core.membership.results
+    host.job_duration_factor = 3
+    assert simulation.run_to_epoch(PERIOD_EPOCHS + 2)
+    host.job_duration_factor = 1
+    assert simulation.run_until(lambda: simulation.get_credit(host))
+    chain = simulation.monitor.chain
+    epoch = min(epoch for epoch, block in chain.items() if (1, host.index) in iterate_credited_updates(block.state))
+    max_delay_epochs = credit.count_credit_delay_epochs(chain[1].state.assignments[0])
+    reason = "a member that falls behind waits for the late attempt, also with its earlier tasks"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert epoch - 1 <= max_delay_epochs
+
+
 def test_one_lost_claim_costs_no_further_receipt(simulation, monkeypatch):
     drop_claims(simulation, monkeypatch, max_count=1)
     assert simulation.run_to_epoch(PERIOD_EPOCHS + ATTEMPT_EPOCHS)

@@ -69,6 +69,10 @@ def iterate_owned_tasks(state: ChainState, key_hash: bytes) -> Iterator[tuple[Op
             yield row, epochs
 
 
+def get_visit_count(row: OpenTasks, key_hash: bytes) -> int:
+    return int(_unpack_table(_VISIT_COUNT, row.visit_counts).get(key_hash, 0))
+
+
 def count_registered_owners(state: ChainState, rows: Iterable[OpenTasks]) -> int:
     owners = {key_hash for row in rows for key_hash in _unpack_table(_OWNER, row.owners)}
     return sum(state.get_key_hash(node_id) in owners for node_id in state.registry)

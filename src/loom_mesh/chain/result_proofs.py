@@ -14,6 +14,7 @@ from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
     add_commitments,
+    get_visit_count,
     get_window,
     has_commitment,
     list_owned_epochs,
@@ -68,6 +69,14 @@ def opens_commitment(proof: LateProof, row: OpenTasks) -> bool:
         return False
     salt = create_commitment_salt(proof.epoch, proof.group)
     return read_commitments(row).get(proof.epoch) == hash_update_key(salt, proof.key)
+
+
+def count_visits(state: ChainState, proof: LateProof) -> int:
+    """Return how many visits count towards the expiry of the tasks that `proof` covers. Its signature is ignored."""
+    key_hash = proof.key_hash
+    rows = (row for row in state.open_tasks if key_hash in row.visit_counts and opens_commitment(proof, row))
+    covered = (row for row in rows if any(epoch <= proof.epoch for epoch in list_owned_epochs(row, key_hash)))
+    return max((get_visit_count(row, key_hash) for row in covered), default=0)
 
 
 def _credit_period(state: ChainState, period: CreditPeriod, proof: LateProof, first_epoch: int) -> CreditPeriod:

@@ -37,6 +37,7 @@ from loom_mesh.membership.pool import (
     SHORT_OPERATION_BYTES,
     OperationPool,
     get_subject,
+    is_expired_evidence,
     is_expiring,
     is_worth_clearing,
     measure_coverage,
@@ -210,7 +211,7 @@ class OperationGossip:
         """A backlog that full relays have dropped would otherwise fail every view, and outlast each default block."""
         return self.has_failed_block and not needs_prompt_credit(self._local.state)
 
-    def select_body(self, state: ChainState, declarations: Sequence[Declaration] = ()) -> Body:
+    def select_body(self, state: ChainState, epoch: int, declarations: Sequence[Declaration]) -> Body:
         """An operation that has not spread yet lengthens the outline, which only a few are worth."""
         pool, spread, timing = self._collect_waiting(state), self.list_spread_operations(), self._local.timing
         must_inline = self._must_inline_body()
@@ -221,6 +222,7 @@ class OperationGossip:
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
         spread += self._list_named_operations()  # Their block may have failed.
+        spread = [operation for operation in spread if not is_expired_evidence(operation, epoch)]
         inline_bytes = MAX_INLINE_HOPS * timing.hop_seconds * timing.uplink_bytes_per_second
         inline_bytes += must_inline * len(state.registry) / 8  # For the bitmap of an attendance.
         return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)

@@ -22,6 +22,7 @@ from loom_mesh.chain.records import (
     Body,
     Declaration,
     Departure,
+    FalseResult,
     Join,
     LateProof,
     Operation,
@@ -30,8 +31,9 @@ from loom_mesh.chain.records import (
     Steering,
 )
 from loom_mesh.chain.registry import count_valid_epochs, list_leaving_nodes, verify_departure
+from loom_mesh.chain.result_proofs import count_visits
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import FailureCounter
 
@@ -39,6 +41,8 @@ MAX_OPERATIONS_PER_SENDER = 12
 MAX_SENDER_COUNT = 1024
 RETAINED_EPOCH_COUNT = 2  # An operation is dropped once more blocks have followed its arrival.
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
+# So many proofs of expiring credit precede receipts and joins. They take at most about a fifth of a body.
+MIN_URGENT_PROOF_COUNT, NODES_PER_URGENT_PROOF = 2, 1000
 MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
 MIN_RECEIPT_MEMBER_COUNT = 2  # A further receipt of a period waits unless it adds as many updates as these compute.
 ARRAY_HEADER_BYTES = 5
@@ -72,6 +76,11 @@ def is_expiring(state: ChainState, operation: Operation) -> bool:
     if not isinstance(operation, Join | Presence):
         return False
     return operation.epoch + count_valid_epochs(state, operation) < state.epoch + MIN_REMAINING_EPOCHS
+
+
+def is_expired_evidence(operation: Operation, block_epoch: int) -> bool:
+    """A leader selects a body from a state that is several blocks older, in which such evidence still applies."""
+    return isinstance(operation, FalseResult) and operation.attestation.topic.epoch + RECENT_EPOCH_COUNT < block_epoch
 
 
 def is_worth_clearing(state: ChainState, editor: StateEditor, attendance: Attendance) -> bool:
@@ -137,6 +146,8 @@ def _get_order(state: ChainState, operation: Operation) -> int:
     """Nodes that send a Presence in every epoch must not take every registration. Only one attendance counts misses."""
     if isinstance(operation, Presence) and operation.node_id < len(state.accounts):
         return state.accounts[operation.node_id].presence_epoch
+    if isinstance(operation, LateProof):
+        return -count_visits(state, operation)
     if isinstance(operation, Absence):
         return -operation.epoch
     if isinstance(operation, Attendance):
@@ -157,6 +168,17 @@ def _is_minor_receipt(state: ChainState, operation: Operation) -> bool:
     return added_count < MIN_RECEIPT_MEMBER_COUNT * len(period.epochs)
 
 
+def _select_urgent_proofs(state: ChainState, operations: Iterable[Operation]) -> list[LateProof]:
+    """Return the proofs of the keys whose tasks are closest to expiry. Of each key, the one that covers most tasks."""
+    best: dict[bytes, tuple[int, int, LateProof]] = {}  # By key hash, after the visit count and the epoch.
+    for proof in operations:
+        if isinstance(proof, LateProof) and (visit_count := count_visits(state, proof)):
+            item = visit_count, proof.epoch, proof
+            best[proof.key_hash] = max(best.get(proof.key_hash, item), item, key=lambda item: item[:2])
+    max_count = max(MIN_URGENT_PROOF_COUNT, len(state.registry) // NODES_PER_URGENT_PROOF)
+    return [proof for _, _, proof in heapq.nlargest(max_count, best.values(), key=lambda item: item[0])]
+
+
 def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> list[AnyOperation]:
     """The fullest version of each subject precedes all further versions, and redundant presences come last."""
     version_counts = Counter[object]()
@@ -166,6 +188,7 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
         {item.node_id for item in operations if isinstance(item, Presence)} & state.missed_heartbeats.keys(),
         key=state.missed_heartbeats.__getitem__,
     )
+    urgent_proofs = _select_urgent_proofs(state, operations)
     for operation in sorted(operations, key=measure_coverage, reverse=True):
         version_counts[subject := get_subject(operation)] += 1 + _is_minor_receipt(state, operation)
         if isinstance(operation, Attendance) and not can_count_misses(state, operation):
@@ -173,6 +196,8 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
         kind_rank, order = _KIND_RANKS.get(type(operation), _DEFAULT_RANK), _get_order(state, operation)
         if isinstance(operation, Presence) and operation.node_id in endangered:
             kind_rank = _KIND_RANKS[Departure]
+        elif operation in urgent_proofs:
+            kind_rank = _KIND_RANKS[Receipt]  # Its negative `order` precedes that of every receipt.
         ranks[operation] = is_redundant_presence(state, operation), version_counts[subject], kind_rank, order
     return sorted(ranks, key=ranks.__getitem__)
 

@@ -5,6 +5,7 @@ from collections.abc import Container, Iterator, Mapping
 from loom_mesh.chain.credit import PROOF_ATTEMPT, hash_period_results, list_creditable_epochs, locate_attempt
 from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
+    MAX_PRESENT_VISIT_COUNT,
     count_registered_owners,
     get_window,
     iterate_owned_tasks,
@@ -13,7 +14,7 @@ from loom_mesh.chain.open_credit import (
 )
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
-from loom_mesh.chain.result_proofs import build_late_proof_message, opens_commitment
+from loom_mesh.chain.result_proofs import build_late_proof_message, count_visits, opens_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.membership.claims import TaskResult, list_collectors
@@ -37,6 +38,12 @@ class ProofSchedule:
         """Return whether a slot has begun since the previous call."""
         previous_slot, self._latest_slot = self._latest_slot, (epoch + self._offset) // PROOF_INTERVAL_EPOCHS
         return previous_slot not in (None, self._latest_slot)
+
+    def select_proofs(self, state: ChainState, proofs: list[LateProof]) -> list[LateProof]:
+        """Return those that need no draw: all in a slot, and otherwise those whose tasks the next visit expires."""
+        if self.try_take_slot(state.epoch):
+            return proofs
+        return [proof for proof in proofs if count_visits(state, proof) >= MAX_PRESENT_VISIT_COUNT - 1]
 
 
 def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
