@@ -73,3 +73,5 @@ Bodies did not delay the votes. Although 50 to 99% of the nodes requested a part
 **Open.** The roots admit one body of operations per epoch without counting their headers. With many presences that is 6 kB on the wire, and three copies exceed a relay's guarantee of 12.4 kB.
 After the kill of a tenth, a mean node received 9.6 kB of operations and sent 4.4 kB of repairs (R). Counting the headers would end that, but steady churn and credit already need 82% of such a quota (C),
 and no run was left to test it. With 400 forgers, 41 of the 158 proofs of a false result in those full bodies banned nobody, nearly all because they had just expired (R).
+A leader checked them against its finalized state, which is older than the block's parent. It now omits those that expire before its block, which frees their bytes; no large run has measured that.
+Evidence that finds no room for eight blocks still expires. Sending the oldest first was not built: relays under overload would prefer evidence that expires on its way.

@@ -71,13 +71,27 @@ The later run had slow processors, a power loss and a kill of a tenth of the nod
 The trace showed two late members without credit over 60 epochs after their periods (R). A proof needed two draws: that for routine operations, at most 4.2% per epoch among 4,000 nodes and 0.1% with full bodies,
 and one that admitted about half of the provers. Open credit expires after 48 to 64 blocks, so a quarter or more of the nodes that returned after their periods had expired lost it (C). The tests had 8 nodes, which win both draws.
 
-Each key now has a slot every 24 epochs that needs no draw. That equals the upper limit of the draw, so it adds at most as many senders again. A proof can still miss its blocks if they stay full, since it has the lowest priority.
+Each key now has a slot every 24 epochs that needs no draw. That equals the upper limit of the draw, so it adds at most as many senders again.
 The test is `test_tasks_before_a_crash_do_not_expire_while_their_owner_loses_every_draw`.
+
+## Proofs in full bodies
+
+A proof had the lowest priority. With 12 nodes whose bodies stayed full of presences, a node that returned lost all three of its open tasks (S). It now keeps them, and no rule of the chain changed.
+
+- Once a visit counts towards the expiry of a key's tasks, 48 blocks before it, its proof can precede receipts and joins. Two proofs per body do, or four among 4,000 nodes: the closest to expiry, and one per key.
+  That is 20% and 13% of a body (C). Attendances, departures and the presences of endangered nodes stay ahead. Relays use the same order within their unchanged quotas.
+- In the last 16 blocks, the owner repeats its proof without a draw. This alone saves the tasks of an owner whose slots were lost (S).
+
+My first version matched a proof to a row by its window. Windows overlap, so two proofs that were already applied kept both positions, and 108 of 110 provers got nothing. A proof must now open the row's commitment.
+
+**Limit.** 48 full bodies hold 96 such proofs, or 192 among 4,000 nodes. Attackers that compute their tasks and delay their own proofs compete for them, with one proof per task.
+A larger share would let them displace joins. Closing this needs a rule of the chain: a visit must not count while the bodies are full. The tests are in `membership/test_expiring_operations.py`.
 
 ## What remains
 
 - A first receipt has 168 bytes of key, signature and attestation, which makes 420 per block. Only the rewrite above removes the attestation.
 - It lands a median of 9 epochs after its period, not within the 7 of `count_credit_delay_epochs`. So the oldest task of a period waits about 41 epochs (R, before this change).
+  Release 0.3.0 promised 39, so that and the late members' delay are bugs. The expected failure in `membership/test_late_members.py` covers only the late members: 32 epochs against a bound of 21 (S).
 - I expected the late members to fill the table of open credit. Present owners level off at about 80 kB. What grows is the rows of keys that never return, by 100 bytes per block, and the commitments that those keep, by 450:
   about 0.45 MB in 830 blocks (C, from 129 real ones). Keeping fewer commitments would forfeit the last tasks of a node that does return.
 
