@@ -138,6 +138,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Keeping a node process light and responsive](node-runtime.md) †
 - [The CPU time of a node at a registry of 4,000](node-cpu.md)
 - [The test bed at 4,000 nodes](testbed-at-scale.md)
+- [Seeded tests with small margins](seeded-test-margins.md)
 - [The verdict of a long run](final-checks.md)
 - [One scenario format, home routers and a progress verdict](one-scenario-format.md)
 - [The test bed's network and checker](testbed.md) †

@@ -17,8 +17,8 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
-| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remain |
-| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md) |
+| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remain. Seeds 1 (1.16 against 1.15) and 2 are marked |
+| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remain |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | The cap in pauses, failed rounds and consecutive default blocks, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](cap-margins.md). Three failed rounds reach 1.5 caps on seeds that the test does not run |
@@ -58,6 +58,7 @@ lags by a window and receives two epochs of pushes.
 - A lock that forms after over a third have voted in the next view [still costs a third view](failed-views.md). A hostile root can cause that.
 - Above about 25 s an epoch, the churn of 4,000 nodes [fills every body](body-size.md). Dead nodes then stay registered for about 20 epochs.
 - `test_old_epochs.py` (three founders) and `test_any_share_of_the_nodes_leaves_at_once` depend on their draws: the latter exceeded the cap on one of six further runs.
+- Three more tests [pass by their draws](seeded-test-margins.md). With 32 waiting joiners, one node received up to 34 `Join`s in an epoch, where the test allows 24.
 - While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
 - With groups of one node and 30% churn an hour, 0.8% of the sampled merges raise a false alarm ([calculated](merge-audits.md)).
 - When 192 nodes declared readiness at once, a view failed.

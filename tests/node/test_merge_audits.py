@@ -2,6 +2,7 @@
 
 import pytest
 
+from loom_mesh.audit.merge_auditor import MergeAuditor
 from loom_mesh.audit.merge_input_store import MergeInputStore
 from loom_mesh.chain import audit_cases
 from loom_mesh.cli.status import list_alerts
@@ -174,11 +175,30 @@ def test_juror_fetches_the_blocks_that_precede_its_registration(monkeypatch):
     assert list_cases([case.epoch])[0].verdict_authors == (node_id,)
 
 
-def test_group_that_merges_two_slices_of_the_same_sketches_passes_its_audits():
+def test_group_that_merges_two_slices_of_the_same_sketches_passes_its_audits(monkeypatch):
     """Both merges have the same `input_root`, since a statement covers all slices of a sketch."""
+    verdicts, handle_finalization = set(), MergeAuditor.handle_finalization
+
+    def record_verdicts(auditor, local):
+        submitted = handle_finalization(auditor, local)
+        verdicts.update((item.epoch, item.role, item.node_id, item.mismatch) for item in submitted if item.epoch <= 8)
+        return submitted
+
+    def list_cases(state):
+        return [case for case in state.audits.pending if case.merge_role and case.epoch <= 8]
+
+    def list_all_cases():
+        return [case for item in simulation.monitor.chain.values() for case in list_cases(item.state)]
+
+    monkeypatch.setattr(MergeAuditor, "handle_finalization", record_verdicts)
     simulation = Simulation(create_small_config(GOSSIP | {"group_count": 1}, node_count=6))
     assert get_state(simulation).assignments[0].mergers == (0, 0)
     assert simulation.run_to_epoch(15 + audit_cases.SAMPLING_DELAY_EPOCHS)
-    cases = (case for item in simulation.monitor.chain.values() for case in item.state.audits.pending)
-    assert {case.merge_role for case in cases} >= {1, 2}
-    assert [case for case in get_state(simulation).audits.pending if case.merge_role and case.epoch <= 8] == []
+    cases = list_all_cases()
+    assert {case.merge_role for case in cases} == {1, 2} and {case.epoch for case in cases} == set(range(1, 9))
+    assert verdicts == {(case.epoch, case.role, node_id, None) for case in cases for node_id in case.drawn_nodes}
+    # The block that includes a submitted verdict depends on the draws; see journal/seeded-test-margins.md.
+    assert simulation.run_until(lambda: not list_cases(get_state(simulation)))
+    assert {(case.draw_count, case.is_jury) for case in list_all_cases()} == {(1, False)}
+    audits = get_state(simulation).audits
+    assert (audits.alarms, audits.dropped_count, audits.abandoned_epochs) == ((), 0, ())

@@ -43,9 +43,9 @@ def test_speed_sizes_the_task_and_compression_only_shortens_it():
     assert [table.task_seconds for table in tables] == [14.72, 3.68]
 
 
-def measure_last_epochs(cpu, epoch_count, **mesh_settings):
+def measure_last_epochs(cpu, epoch_count, seed, **mesh_settings):
     """Return the mean duration of the last ten epochs, and their merged tokens per group and second."""
-    scenario = replace(parse_scenario(), cpu=cpu, duration_epochs=epoch_count)
+    scenario = replace(parse_scenario(), cpu=cpu, duration_epochs=epoch_count, seed=seed)
     simulation = Simulation(convert_scenario(replace(scenario, mesh=replace(scenario.mesh, **mesh_settings))))
     assert simulation.run_to_epoch(epoch_count)
     first, last = simulation.monitor.chain[epoch_count - 10], simulation.monitor.chain[epoch_count]
@@ -54,12 +54,12 @@ def measure_last_epochs(cpu, epoch_count, **mesh_settings):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("first_seconds", [0.7, 8])
-def test_tasks_fill_the_epochs_without_lengthening_them(request, first_seconds):
-    network_seconds, _ = measure_last_epochs(CpuConfig(tokens_per_second=1000, task_seconds=0.1), 15)
+@pytest.mark.parametrize(("first_seconds", "seed", "is_open"), [(0.7, 1, False), (8, 1, False), (0.7, 26, True)])
+def test_tasks_fill_the_epochs_without_lengthening_them(request, first_seconds, seed, is_open):
+    network_seconds, _ = measure_last_epochs(CpuConfig(tokens_per_second=1000, task_seconds=0.1), 15, seed)
     cpu = CpuConfig(tokens_per_second=1000)
-    seconds, tokens_per_second = measure_last_epochs(cpu, 55, task_seconds=first_seconds, max_task_seconds=60)
-    if first_seconds < 1:
+    seconds, tokens_per_second = measure_last_epochs(cpu, 55, seed, task_seconds=first_seconds, max_task_seconds=60)
+    if is_open:
         reason = "tasks of a few seconds lengthen the epochs; see journal/bugs/short-tasks-stay-small.md"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert seconds < 1.25 * network_seconds
