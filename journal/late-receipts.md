@@ -95,5 +95,5 @@ A larger share would let them displace joins. Closing this needs a rule of the c
 - I expected the late members to fill the table of open credit. Present owners level off at about 80 kB. What grows is the rows of keys that never return, by 100 bytes per block, and the commitments that those keep, by 450:
   about 0.45 MB in 830 blocks (C, from 129 real ones). Keeping fewer commitments would forfeit the last tasks of a node that does return.
 
-A range may repeat a member's index, and `count_listed_updates` counts each repetition. So a hostile first collector can credit only itself with a receipt that ranks almost as high as the second collector's,
-and relays hold that one back while the first is pending. That can delay the period's credit until the next attempt (from the code).
+At first a tally could repeat a member's index, and `count_listed_updates` counted each repetition. So a hostile first collector could credit only itself with a receipt that ranked almost as high as the second collector's,
+and relays held that one back for an attempt (from the code). The chain now refuses a tally that lists an update twice. An index may still recur in disjoint ranges, as that of a member with a gap in its results does.

@@ -129,6 +129,15 @@ def test_padded_tally_is_refused(chain, long_period):
     assert chain.is_accepted(sign_tally(chain, period, Tally(b"\1", ((0, 1, 1),))))
 
 
+@pytest.mark.parametrize(
+    "tally",
+    [Tally(b"", ((0, 6, 1, 1),)), Tally(b"", ((0, 4, 1), (3, 6, 1))), Tally(b"\1", ((0, 6, 0),))],
+    ids=["one range", "overlapping ranges", "complete member"],
+)
+def test_tally_that_lists_an_update_twice_is_refused(chain, long_period, tally):
+    assert not chain.is_accepted(sign_tally(chain, long_period, tally))
+
+
 def test_receipt_for_several_late_members_precedes_joins_but_one_for_a_single_member_does_not(chain):
     periods = chain.append_block().credit_periods[:2]
     state = chain.append_block(*(create_receipt(chain, period, 0b1) for period in periods))

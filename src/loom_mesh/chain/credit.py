@@ -198,16 +198,22 @@ def _is_padded(period: CreditPeriod, receipt: Receipt) -> bool:
 
 
 def add_tally(period: CreditPeriod, receipt: Receipt) -> tuple[int, ...]:
-    """Return `period.credited` with the updates that `receipt` lists. A padded receipt adds none."""
+    """Return `period.credited` with the updates that `receipt` lists. A padded receipt adds none.
+
+    Nor does one that lists an update twice, which would inflate its `count_listed_updates`.
+    """
     if _is_padded(period, receipt):
         return period.credited
-    credited = list(period.credited)
-    for index in select_members(decode_mask(receipt.tally.complete_members), range(len(credited))):
-        credited[index] = period.epoch_mask
+    listed_masks = [0] * len(period.credited)
+    for index in select_members(decode_mask(receipt.tally.complete_members), range(len(listed_masks))):
+        listed_masks[index] = period.epoch_mask
     for start, stop, *indices in receipt.tally.ranges:
+        range_mask = (1 << stop) - (1 << start)
         for index in indices:
-            credited[index] |= (1 << stop) - (1 << start)
-    return tuple(credited)
+            if listed_masks[index] & range_mask:
+                return period.credited
+            listed_masks[index] |= range_mask
+    return tuple(credited | listed for credited, listed in zip(period.credited, listed_masks, strict=True))
 
 
 def find_period(periods: Iterable[CreditPeriod], group: int, last_epoch: int) -> CreditPeriod | None:
