@@ -95,3 +95,5 @@ The last run had only two blocks without a delta, so it does not show the gain o
   At `be0254df`, seeds 1 to 9 give 73 to 115 kB (simulated). Eight exceed the cap, and three exceed the test's ceiling of 1.3 caps. Seed 9, with 115 kB, is an expected failure of that ceiling.
   Seed 3 had 111 kB at `9ed5b8d6` and has 99 now, without a fix. At `b36468f7`, seed 0 rose from 79,506 to 81,483 bytes, 127 over the cap. It is now an expected failure, and seed 4 (73 kB) is the passing case.
 - The window after a slow epoch spends 4 to 8 kB on polls. It carries few parts, so this caused no overrun.
+- A hostile leader that publishes an outline and fails its view makes two bodies travel inline, which keeps the spread joins, receipts and proofs out of them. That delay is the cost of the protection against
+  the collapse above. `membership/test_failed_outline.py` has the expected failure.
