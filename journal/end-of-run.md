@@ -27,9 +27,13 @@ With 64 groups, 47% of the eras have such a case. If an auditor is silent, the c
 | Two valid verdicts of three | Attackers approve 6% of the cases instead of 2.2% (C, 15% hostile) |
 | Four of eight | 2.1%, but silence and churn often leave fewer than four |
 | A jury with its usual threshold, 20 of 32 | Little margin for churn, and slower; see below |
-| **A jury, of which 12 suffice unless one reports a mismatch** | Chosen. Attackers reach 12 in 0.15% of the cases. A mismatch needs no new draw, only the usual threshold |
+| **Keep the pair** | Chosen. A run waits for the slower of two replays |
+| A jury, of which 12 suffice unless one reports a mismatch | Built and removed; see below. Attackers reach 12 in 0.15% of the cases. A mismatch needs no new draw, only the usual threshold |
 
-The jury replaces the pair of every pending case of updates once training has ended, because the nodes are then idle. It needs 32 outsiders, and 128 for each further case, so a small mesh keeps its pairs.
+## The final jury, and why it was removed
+
+Commits 0442d9b6 and 88a680ba hold its code and tests. It replaced the pair of every pending case of updates once training had ended, because the nodes are then idle.
+It needed 32 outsiders, and 128 for each further case, so a small mesh kept its pairs.
 My first rule asked for 32 per case. With three cases among 130 nodes, about half of the jurors then had several, and the same two seeds ended 81 and 75 blocks after their last task, which is no gain (S).
 
 | Duration in replays of the median node (C, speeds with a sigma of 0.5) | Median | 90% | 99% |
@@ -37,20 +41,23 @@ My first rule asked for 32 per case. With three cases among 130 nodes, about hal
 | Pair | 1.32 | 2.26 | 3.6 |
 | Pair, a tenth silent | 1.49 | Its deadline | Its deadline |
 | 20 of 32, a tenth silent | 1.26 | 1.50 | 1.78 |
-| **12 of 32, a tenth silent** | 0.88 | 1.03 | 1.18 |
+| 12 of 32, a tenth silent | 0.88 | 1.03 | 1.18 |
 
 With one case of 24 tasks among 64 nodes of the benchmark, six seeds ended 18, 35, 41, 45, 59 and 62 blocks after their last task with a pair, and 26, 26, 26, 28, 29 and 38 with a jury (S).
 In three of them a copier sat on the jury and reported a mismatch, so the usual threshold applied. At 4,000 nodes, that makes the third row common.
 
-**Cost.** A pair that had begun loses its progress, and attackers get that further chance of 0.15% at such a case. The tests are in `tests/chain/test_final_audits.py`. No mesh of real processes has drawn such a jury.
+A pair that had begun lost its progress, and attackers got that further chance of 0.15% at such a case. The second table omits jurors that joined after a case's first base: they fetch no old bases, and give no verdict.
+
+**One false mismatch could cause a false alarm.** At 10% hostile, 97% of the juries hold an attacker, against 19% of the pairs, and its mismatch raised the threshold to 20. Unlike a pair, a jury neither prefers the era's members
+nor replaces a stopped juror. With 30% churn an hour and epochs of 18 s, it misses 20 valid verdicts in 48% of the cases of 128 tasks, and in 5% of those of 64 (C, binomial; a juror is honest, and ran during both
+the tasks and the replay). The case then waits for its deadline, and three such juries raise the alarm of an undecided audit.
+
+A false alarm is a wrong answer, and the gain was small, so the pair stays. Keeping the threshold at 12 after a mismatch would let a jury overrule an honest accuser with less evidence than elsewhere, and was not built.
 
 ## What remains
 
-One replay of up to an era, in about half of the runs of 4,000 nodes. The weights and the credit are final meanwhile. A test-bed run with `ends_at_target_loss` therefore stops once only audits are pending, and reports
-`pending_audit_count`. Its final checks replay the updates themselves.
+One replay of up to an era, in about half of the runs of 4,000 nodes, and a deadline if an auditor is silent. The weights and the credit are final meanwhile. A test-bed run with `ends_at_target_loss` therefore stops once only audits
+are pending, and reports `pending_audit_count`. Its final checks replay the updates themselves.
 
-Jurors that joined after a case's first base give no verdict, since they fetch no old bases. Neither does one whose replay a restart keeps interrupting. Both are missing from the table above.
-
-**One false mismatch can undo the gain.** At 10% hostile, 97% of the juries hold an attacker, against 19% of the pairs, and its mismatch raises the threshold to 20. Unlike a pair, a jury neither prefers the era's members
-nor replaces a stopped juror. With 30% churn an hour and epochs of 18 s, it misses 20 valid verdicts in 48% of the cases of 128 tasks, and in 5% of those of 64 (C, binomial; a juror is honest, and ran during both
-the tasks and the replay). The case then waits for its deadline, and three such juries raise the alarm of an undecided audit. Jurors that fetch their bases would remove about half of those absences.
+**The removal makes the false alarm rarer, not impossible.** An attacker in a pair still obtains a jury by a false mismatch, at any time of a run, and churn affects that jury in the same way. So 19% of the last cases are exposed
+instead of 97% (C). Jurors that fetch their bases would remove about half of the absences.

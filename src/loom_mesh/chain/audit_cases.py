@@ -1,7 +1,7 @@
 """The audit schedule on the chain: sampling, verdicts, juries and reassignment. Finalization never waits for it."""
 
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from fractions import Fraction
 
 from msgspec.structs import replace
@@ -29,8 +29,6 @@ SAMPLING_RESOLUTION = 10**9
 # A leader can withhold its block, which draws the sample again. This one is drawn after the sampled block is final.
 SAMPLING_DELAY_EPOCHS = RECENT_EPOCH_COUNT - 1
 IDLE_SAMPLING_EPOCHS = 4  # After so many blocks without a task, all earlier ones are sampled, so that a run can end.
-UNCONTESTED_SAFETY_FACTOR = 10  # Attackers reach an `uncontested_threshold` so much less often than they form a pair.
-JURORS_PER_SHARED_JUROR = 4  # On average, at most one in so many jurors of a final case has another one.
 TASKS_PER_IDLE_BLOCK = 32  # Each such count in a replay makes blocks without a task count less towards its deadline.
 
 
@@ -124,22 +122,7 @@ def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_ju
         draw_count=case.draw_count + 1 if is_jury == case.is_jury else 1,
         first_draw_epoch=case.first_draw_epoch or state.epoch,
         merger_count=0 if is_first_jury and _is_abandoned(case, state) else case.merger_count,
-        uncontested_threshold=0,
     )
-
-
-def _draw_final_jury(case: AuditCase, state: ChainState, config: MeshConfig) -> AuditCase:
-    """No slow or silent auditor may delay the end of a run. See journal/end-of-run.md."""
-    case = _draw_auditors(case, state, config, is_jury=True)
-    limit = Fraction(str(config.max_hostile_fraction)) ** AUDITOR_COUNT / UNCONTESTED_SAFETY_FACTOR
-    candidates, count = select_candidates(state).nodes, len(case.drawn_nodes)
-    threshold = compute_frozen_threshold(candidates, set(state.registry), count, config, limit)
-    return replace(case, uncontested_threshold=max(AUDITOR_COUNT, threshold))
-
-
-def _has_passed(case: AuditCase) -> bool:
-    is_uncontested = not case.mismatches and 0 < case.uncontested_threshold <= case.valid_count
-    return is_uncontested or (case.draw_count > 0 and case.valid_count >= case.threshold)
 
 
 def _continue_case(case: AuditCase, state: ChainState, config: MeshConfig) -> AuditCase:
@@ -227,37 +210,23 @@ def _awaits_merge_verdicts(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
     return not case.merge_role and any(other.merge_role and other.epoch in case.epochs for other in cases)
 
 
-def _can_draw_final_jury(case: AuditCase, cases: Sequence[AuditCase], state: ChainState) -> bool:
-    """Nodes without tasks are free to replay, but a juror of several cases would delay them all."""
-    other_count = sum(not item.merge_role for item in cases) - 1
-    min_outsider_count = JURY_SIZE * max(1, other_count * JURORS_PER_SHARED_JUROR)
-    return not (case.is_jury or case.merge_role) and len(state.registry) - len(case.members) >= min_outsider_count
-
-
 def _exceeds_run_limit(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
     return not case.merge_role and sum(not other.merge_role for other in cases) >= MAX_PENDING_CASES
 
 
-def advance_audits(state: ChainState, config: MeshConfig, has_training_ended: bool) -> AuditState:
+def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
     pending: list[AuditCase] = []
     alarms, passed_count, dropped_count = state.audits.alarms, state.audits.passed_count, state.audits.dropped_count
     abandoned_epochs, sampled_epoch = state.audits.abandoned_epochs, _find_sampled_epoch(state)
-    cases = (*state.audits.pending, *_sample_cases(state, config, sampled_epoch))
-    for case in cases:
+    for case in (*state.audits.pending, *_sample_cases(state, config, sampled_epoch)):
         confirmed = _list_confirmed_mismatches(case)
         if case.mismatches and not case.is_jury:
             pending.append(_draw_auditors(case, state, config, is_jury=True))
         elif case.is_jury and confirmed:
             alarm = replace(case, first_epoch=confirmed[0].epoch, epoch=confirmed[0].epoch, mismatches=(confirmed[0],))
             alarms = (*alarms, alarm)[-MAX_PENDING_CASES:]
-        elif _has_passed(case):
+        elif case.draw_count and case.valid_count >= case.threshold:
             passed_count += 1
-        elif (
-            has_training_ended
-            and _can_draw_final_jury(case, cases, state)
-            and not _awaits_merge_verdicts(case, pending)
-        ):
-            pending.append(_draw_final_jury(case, state, config))
         elif state.epoch < case.deadline_epoch:
             pending.append(_continue_case(case, state, config))
         elif case.draw_count >= MAX_DRAW_COUNT and case.merge_role and not case.merger_count:
@@ -266,8 +235,6 @@ def advance_audits(state: ChainState, config: MeshConfig, has_training_ended: bo
             dropped_count += 1
         elif _awaits_merge_verdicts(case, pending):
             pending.append(case)
-        elif case.uncontested_threshold and not case.mismatches:
-            pending.append(_draw_final_jury(case, state, config))
         else:  # Only a jury tells withheld inputs from silent auditors. Each new pair could be hostile and approve.
             is_jury = case.is_jury or bool(case.merge_role and case.draw_count)
             pending.append(_draw_auditors(case, state, config, is_jury))

@@ -23,7 +23,6 @@ class AuditCase(Record, frozen=True):
     merge_role: int = 0  # In the era's topology; 0 in a case of updates.
     # The first so many `members` can hold the inputs of the merge. The others are newcomers.
     merger_count: int = 0  # Reset to 0 if at most a third of them remain when the first jury is drawn.
-    uncontested_threshold: int = 0  # If positive, so many valid verdicts end the case unless any reports a mismatch.
 
     @property
     def verdict_authors(self) -> tuple[int, ...]:
