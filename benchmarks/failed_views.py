@@ -11,6 +11,8 @@ late_part   The last part of the delta reaches each node within `LATE_PART_PHASE
 split       That part never reaches the leader, and reaches half of the others just before its proposal.
 late_lock   The prepare certificate reaches half of the nodes just before the next proposal, and the others after it.
 late_block  Likewise for the template.
+race        The view's leader opens it and proposes as soon as it has the proposal of the previous view.
+none        No fault, so that the epoch's next item applies to a later view.
 roots       The view's root aggregators of prepare votes acknowledge and drop them.
 Any other name is a hostile behavior of the scenario, whose attackers then lead.
 """
@@ -28,6 +30,7 @@ from benchmarks.epoch_time import QUORUM_QUANTILE, create_config, parse_options
 from loom_mesh.chain import transition
 from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.consensus.effects import BuildBlock
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.overlay.aggregation import Aggregation
@@ -95,6 +98,10 @@ def send_proposal(original, consensus, view, block):
         original(consensus, view, block)
 
 
+def build_block(consensus, view):
+    return BuildBlock(view, False, functools.partial(consensus._send_proposal, view))
+
+
 @wrap_method(Consensus, "accept_proposal")
 def accept_proposal(original, consensus, proposal, sender=None):
     """The proposal is relayed at once in either order."""
@@ -103,6 +110,10 @@ def accept_proposal(original, consensus, proposal, sender=None):
         (node_id, consensus.log.epoch, proposal.view),
         functools.partial(original, consensus, proposal, sender),
     )
+    view = proposal.view + 1
+    if FAULTS.get((consensus.log.epoch, view)) == "race" and consensus._assignment.get_leader(view) == node_id:
+        consensus.pacemaker.open_view(view)
+        consensus._timers.schedule("race", 0, functools.partial(consensus._outbox.emit, build_block(consensus, view)))
     if not deferred_calls[key]:
         deferred_calls[key] = None
         accept()

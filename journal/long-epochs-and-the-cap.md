@@ -76,6 +76,51 @@ The last run had only two blocks without a delta, so it does not show the gain o
 
 4,000 real processes, without the last row's changes, took 133, 37, 36, 29 and 20 s after such a partition, all with deltas. The first two had 87 overruns together.
 
+## Copies of an inline proposal
+
+The long real run of 4,000 nodes (`9ed5b8d6`) kept the cap for 296 blocks. Block 297 took 45 s, and four nodes with several roles exceeded the cap by 4 to 7%. **This is not fixed.**
+
+The event logs of 15 nodes show no template for that epoch. The first leader's proposal arrived after 14 s, as view 0 expired, and four of them voted for it. Votes in view 1 followed after about 30 s.
+The logs hold only sums by message type. Those of seven nodes decompose into proposals of 1,266, 503 and 239 bytes, so all three leaders probably proposed. The largest is probably the inline body of view 1.
+The byte table funds two proposals of 320 bytes, each received once.
+
+| Real node | Over the cap, kB | Copies of the largest proposal (inferred) | Account of its sent proposals |
+|---|---|---|---|
+| Public aggregator and merger | 5.4 | 1 received, 7 sent | DECISION, 10.4 kB. It received 7 statuses and 5 requests |
+| Aggregator and merger | 2.9 | 2 received, 4 sent | DECISION, 5.5 kB. It received 11 statuses and 2 requests |
+| Public merger and consensus relay | 5.0 | 1 received, 5 sent | RELAYING, 11.0 kB |
+| Public merger | 3.6 | 3 received | None. It received 5.0 kB |
+
+Two rules let these bytes pass:
+
+- **A reply with a proposal is charged to DECISION,** which spends up to 74 kB and leaves no room for the votes that follow. Only pushes stop at the level of RELAYING, 69 kB.
+- **No account reserves that reply at its receiver.** A `ViewStatus` costs 51 bytes of FINALITY, and each peer answers it with the whole proposal. A node also sends one to every peer whose status is ahead,
+  and repeats a `BroadcastRequest` after 2.5 hops, while the first copy may still be queued.
+
+Both aggregators also finalized the block about 17 s after most nodes, so their windows held traffic of the next epoch. The logs do not show why, nor in which order the relay's window filled.
+
+The rest is simulated, with one seed. `race` makes the third leader propose, and the padding stands in for the attendance of 4,000 nodes:
+
+```
+LONG_EPOCHS=9:22,12:22 PROPOSAL_BYTES=1220 FAILED_VIEWS=9:lock:1,9:none:1,9:race:1,12:lock:1,12:none:1,12:race:1 \
+    python -m benchmarks.long_epochs scenarios/benchmark-4000.toml --node-count 420 --epochs 13 --shard-count 4 \
+    --set mesh.payload_bytes=7500 --set churn.rate_per_hour=1.5
+```
+
+| Variant | Epoch 12, seconds | Worst window of the run, kB | Overruns |
+|---|---|---|---|
+| Padded | 44 | 88.4 | 3 |
+| Not padded: 617 bytes | 32 | 76.8 | 0 |
+| Padded, and replies with a proposal are charged to RELAYING | 42 | 82.6 | 2 |
+| Padded, and a node answers with its own status once per phase | 44, and the next ends in view 2 | 87.1 | 19 |
+
+In the padded run, half of the nodes received the proposal more than once, and one ten times. Half of all copies were charged to DECISION. The three nodes that overran received three or four copies when they held
+69 to 75 kB, and then 7 to 13 kB of votes, polls and transport. Among 700 nodes, epoch 9 took 34 s with three overruns. In epoch 12 the forced race split the votes, and the default block came after 81 s, with over 200 overruns.
+
+Neither change was merged, since neither bounds the window. The first is the better lead, but it would not have changed the sends of the last two real nodes. It also makes full nodes refuse the proposal earlier, and the
+recovery from a partition was not run with it. A bound needs three changes: a status is answered with an announcement, the one request that follows reserves its reply, and the byte table funds an inline body.
+`test_node_that_lacks_a_proposal_requests_at_most_two_copies_at_once` is a strict expected failure for the duplicates: one node of ten receives ten copies.
+
 ## Wrong guesses
 
 - **Leases between nodes behind NAT would halve the keepalives.** They were built in `7e9ea2d1`, and saved an aggregator 0.6 kB of 9.5 in 95 s. Probably polls and votes end most leases, and each one obliges its

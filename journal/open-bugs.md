@@ -22,6 +22,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | The cap in pauses, failed rounds and consecutive default blocks, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](cap-margins.md). Three failed rounds reach 1.5 caps on seeds that the test does not run |
+| Duplicate copies of a proposal with an inline body | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md#copies-of-an-inline-proposal). Two changes were simulated, and neither bounds the window |
 
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 

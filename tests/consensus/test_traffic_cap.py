@@ -4,6 +4,7 @@ import ast
 import itertools
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.pacemaker import Pacemaker
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
+from loom_mesh.network.interface import Peer
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -254,3 +256,38 @@ def test_epoch_that_waits_long_for_its_first_leader_keeps_the_cap(monkeypatch, r
         reason = "P5: a full node still pays for keepalives and first contacts"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert records.violations == []
+
+
+def test_node_that_lacks_a_proposal_requests_at_most_two_copies_at_once(monkeypatch, request):
+    """With an inline body, each copy takes 1.6% of the cap among 4,000 nodes, and the margin is 5%."""
+    simulation, handle_proposal = Simulation(create_small_config(node_count=10)), Consensus.handle_proposal
+    drop_locks(monkeypatch, view_count=2)
+    assert simulation.run_to_epoch(6)
+    assignment = simulation.hosts[0].process.core.tip.state.get_assignment(8)
+    leaders = set(map(assignment.get_leader, range(VIEWS_PER_ROUND)))
+    cores = [host.process.core for host in simulation.hosts]
+    receiver = next(core for core in cores if core.local.node_id not in leaders)
+    peers, senders, is_dropping = [core for core in cores if core is not receiver], [], True
+
+    def record_proposal(consensus, sender, proposal):
+        if consensus is not receiver.consensus.instance or (proposal.block.epoch, proposal.view) != (8, 1):
+            handle_proposal(consensus, sender, proposal)
+        elif not is_dropping:
+            senders.append(sender)
+            handle_proposal(consensus, sender, proposal)
+
+    def has_voted_in_second_view(core):
+        instance = core.consensus.instance
+        return instance and (instance.log.epoch, instance.log.prepared_view) == (8, 1)
+
+    monkeypatch.setattr(Consensus, "handle_proposal", record_proposal)
+    assert simulation.run_until(lambda: all(map(has_voted_in_second_view, peers)))
+    is_dropping = False
+    for peer in peers:
+        payload = msgspec.msgpack.encode(peer.consensus.instance.create_status())
+        receiver.handle_message(Peer(peer.local.key.transport_key), payload)
+    assert simulation.run_to_epoch(8)
+    assert senders
+    reason = "P5: each ViewStatus is answered with the whole proposal, and no account reserves that reply"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert len(senders) <= 2
