@@ -10,6 +10,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Task sizes that follow the epoch](task-sizes.md)
 - [A lease for P4, not merged](pace-lease.md)
 - [A benchmark in which an exchange can help](node-speed-benchmark.md)
+- [Fault scenarios and campaigns before release 0.4.0](release-scenarios.md)
 - [Adversarial review](adversarial-review.md)
 - [The independent promise check](promise-check.md) †
 - [Independent checks of version 0.2.0](independent-checks.md)
