@@ -13,7 +13,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Fault scenarios and campaigns before release 0.4.0](release-scenarios.md)
 - [Adversarial review](adversarial-review.md)
 - [The independent promise check](promise-check.md) †
-- [Independent checks of version 0.2.0](independent-checks.md)
+- [Independent checks of versions 0.4.0 and 0.2.0](independent-checks.md)
 - [The soak, and a mesh that its own nodes could not rejoin](soak.md)
 - [Results of the first design](first-results.md) †
 - [Baselines](baselines.md) †
