@@ -6,6 +6,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 ## Results and checks
 
 - [The speed-up of real meshes](real-speedup.md)
+- [Alternating runs against release 0.3.0, none of them valid](against-0.3.0.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Task sizes that follow the epoch](task-sizes.md)
 - [A lease for P4, not merged](pace-lease.md)
