@@ -25,6 +25,12 @@ def test_committed_scenario_is_valid(path):
     assert all(fault.at_epoch < scenario.duration_epochs for fault in scenario.faults)
 
 
+@pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
+def test_planner_accepts_a_committed_scenario(path):
+    scenario = read_scenario(path, ['data={source="synthetic",location=""}', "faults=[]"])
+    assert len(Population(scenario).genesis.members) == scenario.node_count
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [
