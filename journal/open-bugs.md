@@ -10,6 +10,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
+| Credit expires if bodies stay full and many proofs compete | `membership/test_expiring_operations.py` | [Is partial](late-receipts.md): the rest needs a rule of the chain |
 | A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Is partial](merge-audits.md): forgers no longer know that leader. The rest needs a threshold beacon |
 | A stolen secret decrypts address lookups | `network/test_neighbors.py` | [Costs up to 2.6 kB per epoch, to hide private addresses](key-exchange.md#lookups-keep-the-static-keys) |
 | Denial of service by members | `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
@@ -21,13 +22,19 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remain |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
-| The cap in pauses, failed rounds and consecutive default blocks, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](cap-margins.md). Three failed rounds reach 1.5 caps on seeds that the test does not run |
+| Credit takes over 39 epochs | `membership/test_late_members.py` | [Is open](late-receipts.md) |
+| The end of a run waits for one audit's replay | `chain/test_final_audits.py` | [Failed](end-of-run.md) |
+| A leader's failed outline keeps joins, receipts and proofs out of two blocks | `membership/test_failed_outline.py` | [Risks a collapse](long-epochs-and-the-cap.md) |
+| A late group of a direct exchange can fail a view | `exchange/test_overlap.py` | [Failed](bugs/split-late-group.md) |
+| A smaller payload can load the mergers more | `chain/test_planner.py` | [Was not tried](merge-latency.md#the-payload) |
+| The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md). Three failed rounds behind NAT exceed it on nine of ten seeds |
+| The cap at a lagging merger with new parents | `network/test_flow_control.py` | [Is open](long-epochs-and-the-cap.md) |
 | Duplicate copies of a proposal with an inline body | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md#copies-of-an-inline-proposal). Two changes were simulated, and neither bounds the window |
 
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 
-[Real runs](real-speedup.md#4000-nodes) exceed the cap in two further ways that no test reproduces, since they need a large mesh: in an epoch of over a minute, and at a merger that
-lags by a window and receives two epochs of pushes.
+No test is large enough for these faults of [real runs](real-speedup.md#the-releases-runs): overruns after a partition or the crash of a tenth, and joins that take 7 to 20 minutes or more.
+A false mismatch in a pair of auditors draws a jury, which churn can leave undecided until it raises a false alarm. That is [calculated](end-of-run.md), and has no test either.
 
 ## Not measured
 
@@ -49,15 +56,16 @@ lags by a window and receives two epochs of pushes.
 
 - An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
   had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
-- In 130 simulated nodes with a crash in every epoch, three running nodes lacked the credit for 27 of 4,014 merged tasks after 32 epochs. Whether that credit expires is not known.
+- In 130 simulated nodes with a crash in every epoch, one running node with a slow uplink lacked the credit for 4 of 9,023 tasks after 25 epochs. They were still open, and its proof was under way.
   One mesh of 32 with such churn halted without a known cause.
-- The control of `test_leaders_steer_only_a_draw_that_depends_on_heartbeats`, which removes the rule, fails on seed 0: its attackers stop leading. Seeds 1 to 3 pass.
-- After their last task, runs of 4,000 nodes settled credit or audits for 71 blocks or more, and one of 512 for 126. This was not traced.
-- A dead node among 4,000 stayed registered for over 24 blocks, which fails the check of progress. Only [60% of the blocks count misses](body-size.md). No test is that large.
+- At eight times the benchmark's churn, 400 simulated nodes had not recovered from a partition after five blocks. Views from the fourth on open new paths.
+- The roots' quota of operations ignores headers, so [full bodies exceed the relays' guarantee](eviction-time.md#open).
+- A root in a stuck vote phase receives reports without a bound: 26 kB in 80 s among 160 simulated nodes.
+- A chain state comes only from founders and the invitation's peers. Once most founders have left, those few serve all of it.
 - An independent tester made four records of the new overlay, with 11 to 46 keys, NAT and 622 epochs. They show no fork, rollback or lost credit. In the last,
   3 of 1,105 windows exceeded the cap, two of them at a suspended node, and 71 tasks behind NAT waited over five epochs for their credit. They had no attackers.
 - A lock that forms after over a third have voted in the next view [still costs a third view](failed-views.md). A hostile root can cause that.
-- Above about 25 s an epoch, the churn of 4,000 nodes [fills every body](body-size.md). Dead nodes then stay registered for about 20 epochs.
+- Above about 25 s an epoch, the churn of 4,000 nodes [fills every body](body-size.md).
 - `test_old_epochs.py` (three founders) and `test_any_share_of_the_nodes_leaves_at_once` depend on their draws: the latter exceeded the cap on one of six further runs.
 - Three more tests [pass by their draws](seeded-test-margins.md). With 32 waiting joiners, one node received up to 34 `Join`s in an epoch, where the test allows 24.
 - While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
@@ -87,7 +95,7 @@ lags by a window and receives two epochs of pushes.
 - Earlier pauses of a run of 0.2.0 count as trained epochs in its successor.
 - A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
-- Expired accounts, archived tasks and relays' reply paths grow with each key.
+- Expired accounts, archived tasks and relays' reply paths grow with each key. So does [open credit](late-receipts.md#what-remains), by about 0.45 MB in 830 blocks of 4,000 nodes (calculated).
 - A directory that is behind answers as of its last stored epoch, which it names. It warns only once its store is unchanged for 30 minutes.
 - `loom node` can repeat a line about missing credit.
 - The HTTP API has no authentication or TLS, as documented.
@@ -101,3 +109,4 @@ lags by a window and receives two epochs of pushes.
 - `test_killed_node_recovers` [waits for a lost vote log](bugs/recovery-test-precondition.md).
 - An absent member's credit is tested once it returns, and the newcomer's alarm with a stubbed survey, beside one test of a real node.
 - The custody checker does not count a concurrent leaver for 12 epochs after its restart. No campaign draws `request_slowdown`.
+- `test_group_that_merges_two_slices_of_the_same_sketches_passes_its_audits` requires verdicts to be submitted by block 22, and no longer to be included.
