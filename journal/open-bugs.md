@@ -28,6 +28,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A late group of a direct exchange can fail a view | `exchange/test_overlap.py` | [Failed](bugs/split-late-group.md) |
 | A smaller payload can load the mergers more | `chain/test_planner.py` | [Was not tried](merge-latency.md#the-payload) |
 | The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md). Three failed rounds behind NAT exceed it on nine of ten seeds |
+| The cap with a payload of 12 kB after an outage | `consensus/test_liveness.py` | Was not traced. Two windows have up to 108% since `b36468f7` |
 | The cap at a lagging merger with new parents | `network/test_flow_control.py` | [Is open](long-epochs-and-the-cap.md) |
 | Duplicate copies of a proposal with an inline body | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md#copies-of-an-inline-proposal). Two changes were simulated, and neither bounds the window |
 
@@ -44,7 +45,8 @@ A false mismatch in a pair of auditors draws a jury, which churn can leave undec
   exceeded its script's 300 s.
 - A third new seed of `benchmark-16.toml`, and all 20,000 epochs of [the soak](soak.md). Their runs precede the last fixes.
 - 500 seeds of `ordinary` on the last commit: 513 and 519 passed on two earlier ones.
-- 24 seeds per campaign family, 4,000 simulated nodes with hostile leaders or a mass crash, the real scenarios of the cap, and 1,000 real nodes on one machine.
+- 24 seeds per campaign family ([4 to 13 ran](release-scenarios.md)), 4,000 simulated nodes with hostile leaders or a mass crash, and 1,000 real nodes on one machine.
+- The final checks of a whole run of 4,000 nodes, which [need over seven minutes](real-speedup.md#the-releases-runs).
 - The same-direction attack on real processes. Without a network, 2 captured groups of 15 raise the loss by 0.7%, but 1 of 4 by 7.2%.
 - Anything on a GPU since [its memory was bounded](gpu-memory.md).
 - The cost in loss of [the smaller payload behind NAT](bugs/payload-behind-nat.md) and of [repeated shared batches](bugs/long-mirror-outage.md).
@@ -54,6 +56,8 @@ A false mismatch in a pair of auditors draws a jury, which churn can leave undec
 
 ## Leads
 
+- Four of 106 [campaign seeds](release-scenarios.md) with long tasks exceed the cap or merge under 90%. Two [short runs of 512 nodes](against-0.3.0.md) exceeded the cap, with epochs of up to 243 s. None was traced or has a test.
+- The [last records](independent-checks.md) show no fork or lost epoch. The status calls a late task not run until the next block, and `loom migrate` refuses a diverged run of 0.1.0.
 - An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
   had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
 - In 130 simulated nodes with a crash in every epoch, one running node with a slow uplink lacked the credit for 4 of 9,023 tasks after 25 epochs. They were still open, and its proof was under way.

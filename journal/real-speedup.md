@@ -132,3 +132,21 @@ The last run has 0 and 3.
 
 The questions for many machines: do the faults of `faults-4000.toml` break a promise, and how long does each recovery take? Do the blocks after the 324th hold a further collapse,
 and is the whole job valid? For one machine: does the documented command for 1,000 nodes keep every promise?
+
+| Commit | Machines; compression | Faults | Result |
+|---|---|---|---|
+| `64f0ea3` | 44; 3.5 | `faults-4000.toml` with 5.5 kB, a power loss of five machines, and a patch that forced snapshot downloads | Slow nodes and stalled audits: epochs of 23 s instead of 18. Power loss: seven slow epochs, up to 51 s, and one overrun. Crash of a tenth: eight slow epochs, up to 65 s, and five overruns. **Partition of 84 s: [a collapse](long-epochs-and-the-cap.md),** with six epochs of 115 to 332 s until we stopped it. P1 to P4 held; 147,567 client requests had no violation |
+| `aa5c785` | 32; 2.5 | That partition alone, after the fixes | Epochs of 133, 37, 36, 30 and 20 s, all with deltas. The logs show 87 overruns, of which the checker counts four after a pause's renewals. Every other promise held |
+| `9ed5b8d` | 88; 5 | The whole job | The loss 0.9697 in block 848, after 18,167 true seconds: `S` = 3.61 **if it were valid** |
+
+**The whole job broke P5.** The logs show 28 overruns of up to 18%. Of those, 25 were in four epochs of 45 to 55 s with failed views, and 22 were at mergers. The first came in block 297, and
+[was partly traced](long-epochs-and-the-cap.md#copies-of-an-inline-proposal): it probably came from the inline bodies that had ended the collapse. About forty other blocks with a failed view kept the cap.
+The mean epoch was 21.4 s, and 99.9% of the updates merged. The registry shrank steadily to 3,433, below our forecast of 3,500 to 3,700.
+
+**Its final checks did not finish.** We had calculated three minutes until the machines could be released. The step after the probes of the disks alone took 379 s, and the machine time ran out just as the
+histories were to be collected. So P1 to P4 and progress have no verdict, and the loss is the live evaluation's. An independent client's 1,895,596 requests to 436 nodes show no fork, rollback or damaged part.
+
+A later commit, `b36468f7`, stopped reopening the delta's paths first, which both of the last two runs did. The release's recovery from a partition was not measured again.
+
+On `be0254d`, 64 nodes reached `S` = 1.06, against 1.12 on `c3e63b8`. Eight trusted nodes reached 3.01, against 3.32 on `c14b7c4`, with 15 kB since the planner now refuses 16. Both were valid,
+had other seeds, and shared an overloaded machine; we did not separate those causes. The eight then waited over 400 blocks for an audit, until we stopped them. The command for 1,000 nodes was not run.

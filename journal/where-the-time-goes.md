@@ -111,7 +111,54 @@ that wait, and the shares on a core and on disk, by five. The epoch is **3.4 tim
 **Nodes still mostly wait, but the uplinks are now half full.** The last tenth finalize 2 to 21 s after the median, which delays no quorum. They are nearly three times as often behind a
 symmetric NAT, whose sources are public and so up to half hostile. The late tasks are those of the slowest quarter of the processors. Their groups do not wait for them.
 
-## What stands in the way
+## The whole job
+
+Commit `9ed5b8d`, every tenth of 848 blocks, with 5.6 kB, at five times the true speed on 88 machines of 8 cores. Nodes waited for a core about 7% of the time. The epoch is **2.8 times the limit**.
+
+84 epochs of 3283 honest nodes, in true seconds: median 20.7, mean 21.4, 99% 53.3. 3 had a failed view. A node sent 22126 bytes an epoch, which takes the mean uplink 11.3 s.
+
+| Phase; seconds after half of the nodes finalized the parent | Half | 90% | Last | Tail |
+|---|---|---|---|---|
+| Task | -37.9 | 40.2 | 442.2 | 402.0 |
+| Attestation of the sketch | -34.5 | -30.9 | 10.9 | 41.8 |
+| First merge | -23.7 | -13.2 | 15.4 | 28.6 |
+| Its attestation | -20.0 | -12.9 | 18.0 | 30.9 |
+| Second merge | -8.9 | -5.7 | 2.1 | 7.8 |
+| Its attestation | -6.8 | -4.6 | 8.0 | 12.5 |
+| Delta | 7.1 | 12.1 | 28.0 | 16.0 |
+| Delta applied | 7.1 | 11.4 | 17.9 | 6.5 |
+| Prepare vote | 7.1 | 11.6 | 19.9 | 8.3 |
+| Prepare certificate | 14.4 | 16.0 | 20.7 | 4.7 |
+| Commit vote | 14.5 | 16.2 | 22.3 | 6.1 |
+| Commit certificate | 20.7 | 22.8 | 37.4 | 14.7 |
+
+| The first 90% of the nodes | Share of their time |
+|---|---|
+| Training | 62% |
+| Sending | 60% |
+| On a core | 7.5% |
+| Writing to disk | 0.2% |
+| Meanwhile, the voter waits for the delta | 34% |
+| Meanwhile, the voter waits for applying it | 0% |
+| Meanwhile, the voter waits for the block | 3% |
+| Meanwhile, the voter waits for the prepare certificate | 32% |
+| Meanwhile, the voter waits for the pace | 1% |
+| Meanwhile, the voter waits for the commit certificate | 29% |
+
+| Share of the nodes that finalized | In the first 90% | Later |
+|---|---|---|
+| Slowest tenth of the uplinks | 9% | 16% |
+| Slowest tenth of the processors | 10% | 12% |
+| Behind a symmetric NAT | 13% | 34% |
+| Tenth that sent most | 11% | 5% |
+| Within five epochs of a start | 1% | 1% |
+| Missed the prepare certificate | 0% | 1% |
+| Delta came after that certificate, or not live | 4% | 6% |
+
+The [wait for the delta](merge-latency.md) fell from 10 to 7 s. The vote phases still take 7.3 and 6.2 s, so the gain that a model predicted for [hashed ranges](vote-latency.md) is not confirmed.
+The uplinks are 60% full, so bytes are now the first obstacle.
+
+## What stood in the way at `c879d71`
 
 | Obstacle | Measurement |
 |---|---|
