@@ -63,7 +63,7 @@ A false mismatch in a pair of auditors draws a jury, which churn can leave undec
 - In 130 simulated nodes with a crash in every epoch, one running node with a slow uplink lacked the credit for 4 of 9,023 tasks after 25 epochs. They were still open, and its proof was under way.
   One mesh of 32 with such churn halted without a known cause.
 - At eight times the benchmark's churn, 400 simulated nodes had not recovered from a partition after five blocks. Views from the fourth on open new paths.
-- The roots' quota of operations ignores headers, so [full bodies exceed the relays' guarantee](eviction-time.md#open).
+- The roots' quota of operations ignores headers, so [full bodies exceed the relays' guarantee](eviction-time.md).
 - A root in a stuck vote phase receives reports without a bound: 26 kB in 80 s among 160 simulated nodes.
 - A chain state comes only from founders and the invitation's peers. Once most founders have left, those few serve all of it.
 - An independent tester made four records of the new overlay, with 11 to 46 keys, NAT and 622 epochs. They show no fork, rollback or lost credit. In the last,
