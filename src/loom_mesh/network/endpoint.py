@@ -75,6 +75,7 @@ class Endpoint:
         self._socket = socket
         self._on_message = on_message
         self.on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
+        self._on_peer_restart: Callable[[Peer], None] = lambda peer: None
         self._limits = limits
         self._counters: Counter[str] = Counter()
         self._sessions = SessionTable(
@@ -251,6 +252,9 @@ class Endpoint:
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         self.on_over_quota_message = handler
 
+    def set_restart_handler(self, handler: Callable[[Peer], None]) -> None:
+        self._on_peer_restart = handler
+
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         if session := self._sessions.open_session(transport_key):
             fragment_count = wire.count_fragments(byte_count, self._limits.datagram_bytes)
@@ -322,6 +326,7 @@ class Endpoint:
 
     def handle_peer_restart(self, session: Session) -> None:
         session.introduction_time, session.revocation = -math.inf, None
+        self._clock.call_later(0, lambda: self._on_peer_restart(Peer(session.transport_key)))
 
     def submit_message(self, message: OutboundMessage) -> None:
         if not self._relay.try_send_message(message):

@@ -153,5 +153,8 @@ class Transport(Protocol):
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""
 
+    def set_restart_handler(self, handler: Callable[[Peer], None]) -> None:
+        """`handler` receives each peer whose handshake shows a new process, once that handshake has ended."""
+
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         """Raise a peer's inbound quota by a message of up to `byte_count` payload bytes that was requested from it."""

@@ -41,14 +41,17 @@ class MessageSender:
 
     def send_message(self, effect: SendMessage, attempt: int = 0) -> None:
         """A commit certificate causes messages while the windows at both ends are at their fullest. These wait."""
-        if not (refused := self._send_copies(effect)) or attempt >= TURNOVER_HOPS:
+        if not (refused := self._send_copies(effect)):
             return
         services, hop_seconds = self._services, self._services.local.timing.hop_seconds
         is_ending = services.ledger.certified_epoch > services.transport.budget.epoch
         has_begun = services.progress.count_idle_seconds() < TURNOVER_HOPS * hop_seconds
-        if (is_ending or has_begun) and _outlasts_window(effect.message):
+        if attempt < TURNOVER_HOPS and (is_ending or has_begun) and _outlasts_window(effect.message):
             rest = dataclasses.replace(effect, receivers=refused)
             services.outbox.call_later(hop_seconds, lambda: self.send_message(rest, attempt + 1))
+        elif effect.on_refused:
+            for receiver in refused:
+                effect.on_refused(receiver)
 
     def _send_copies(self, effect: SendMessage) -> tuple[int | Peer, ...]:
         """Return the receivers whose copies were refused."""

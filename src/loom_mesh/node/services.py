@@ -28,6 +28,7 @@ from loom_mesh.node.trainer import TaskMeasured, Trainer
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import Outbox, StorageFailed, WriteValues
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.peers import PeerRestarted
 from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.storage.archive import Archive
@@ -98,6 +99,7 @@ class Services:
         self.effects.subscribe(WriteValues, self._write_values)
         self.effects.subscribe(WriteMembershipLog, lambda effect: self._membership_store.write_log(effect.log))
         self.effects.subscribe(StorageFailed, self._handle_storage_error)
+        self.effects.subscribe(PeerRestarted, self.consensus.handle_peer_restart)
         self.effects.subscribe(TaskMeasured, self._record_task_duration)
         self.effects.subscribe(PeerEstimatesReceived, self._record_peer_estimates)
 

@@ -119,6 +119,10 @@ class Aggregation:
         sender = self._senders.get((message.level, message.index))
         return sender is not None and sender.handle_acknowledgement(node_id, message.signer_count)
 
+    def handle_peer_restart(self, node_id: int) -> None:
+        for sender in list(self._senders.values()):
+            sender.handle_peer_restart(node_id)
+
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
         level, index, digest = contribution.level, contribution.index, contribution.digest
         source, parent = (sender, level, index), self.tree.find_parent(level, index)

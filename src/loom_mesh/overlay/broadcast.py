@@ -148,6 +148,11 @@ class Broadcast:
     def renew_subscription(self, attempt: int) -> None:
         self._sources.renew_subscription(attempt)
 
+    def handle_peer_restart(self, node_id: int) -> None:
+        """The new process of `node_id` knows no subscription."""
+        if node_id in self.sources:
+            self.renew_subscription(self.sources.index(node_id))
+
     def record_operation(self, sender: int, is_requested: bool) -> None:
         """`sender` was the first to deliver an operation."""
         self._sources.record_delivery(Stream.OPERATIONS, sender, is_requested)

@@ -26,7 +26,7 @@ ATTEMPTS_PER_UNNEEDED_AGGREGATOR = (2, 6)  # With those acknowledgements, and wi
 USUAL_AGGREGATOR_COUNT = 8
 ATTEMPTS_PER_ADDED_AGGREGATOR = 4
 SPARING_ATTEMPT_COUNT, MAX_UNREPEATED_SHARE = 6, 0.2  # These attempts leave such a gain to the range's next report.
-ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, since its sender may have restarted.
+ACKNOWLEDGEMENT_ATTEMPT_COUNT = 32  # After these, an acknowledgement expires, in case a restart went unnoticed.
 
 
 class Route(NamedTuple):
@@ -102,6 +102,11 @@ class ContributionSender:
             nodes = self._route.candidates[:USUAL_AGGREGATOR_COUNT]
             self._send_retry([node for node in nodes if node in self._send_numbers], USUAL_AGGREGATOR_COUNT)
         return unanswered_count > 1
+
+    def handle_peer_restart(self, node_id: int) -> None:
+        """The new process of `node_id` lacks what the old one has acknowledged."""
+        if self._acknowledged_signer_counts.pop(node_id, None) is not None:
+            self._send_retry([node_id], 1)
 
     def _list_receivers(self) -> Sequence[int]:
         self._route = extend_route(self._route, self._silent_nodes)

@@ -1,7 +1,7 @@
 """How a state machine acts: it queues effects in an `Outbox`, and the node core applies them in order after the event.
 
-Events are the `handle_*` methods of a state machine. A timer or a job may call back only into the state machine that
-started it. To reach another one, a state machine emits its own subclass of `Effect`.
+Events are the `handle_*` methods of a state machine. A timer, a job or a refused message may call back only into the
+state machine that started it. To reach another one, a state machine emits its own subclass of `Effect`.
 """
 
 from collections import deque
@@ -40,7 +40,7 @@ class Effect:
 
 @dataclass(frozen=True)
 class SendMessage(Effect):
-    """A copy that `account` cannot pay for is dropped."""
+    """A copy that lacks its receiver's credit, or that `account` cannot pay for, is refused and never leaves."""
 
     receivers: tuple[int | Peer, ...]  # Node ids, or peers that may have none.
     message: Message
@@ -48,6 +48,7 @@ class SendMessage(Effect):
     priority: Priority
     tag: Hashable
     is_charged: bool = False  # The sender has charged `account` already.
+    on_refused: Callable[[Any], object] | None = None  # Receives each of `receivers` whose copy was refused.
 
 
 @dataclass(frozen=True)
@@ -136,10 +137,11 @@ class Outbox:
         account: TrafficAccount,
         priority: Priority = Priority.CONTROL,
         tag: Hashable = None,
+        on_refused: Callable[[int], object] | None = None,
     ) -> None:
         """The core skips this node's own id."""
         if receivers := tuple(dict.fromkeys(node_ids)):
-            self.emit(SendMessage(receivers, message, account, priority, tag))
+            self.emit(SendMessage(receivers, message, account, priority, tag, on_refused=on_refused))
 
     def send_to_peer(
         self,
@@ -148,8 +150,9 @@ class Outbox:
         account: TrafficAccount,
         priority: Priority = Priority.CONTROL,
         tag: Hashable = None,
+        on_refused: Callable[[Peer], object] | None = None,
     ) -> None:
-        self.emit(SendMessage((peer,), message, account, priority, tag))
+        self.emit(SendMessage((peer,), message, account, priority, tag, on_refused=on_refused))
 
     def cancel_messages(self, tag: Hashable) -> None:
         self.emit(CancelMessages(tag))
