@@ -1,4 +1,4 @@
-"""A pytest plugin for release 0.3.0's `tests/chain`. It appends each state transition to the file `$TRANSITIONS`."""
+"""A pytest plugin for release 0.4.0's `tests/chain`. It appends each state transition to the file `$TRANSITIONS`."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""Run with release 0.3.0's interpreter: RECORDING ALL_OUTPUT SELECTED_OUTPUT.
+"""Run with release 0.4.0's interpreter: RECORDING ALL_OUTPUT SELECTED_OUTPUT.
 
 Drops the transitions that the release does not reproduce outside their test, which patched a constant. Selects those
 that add a pair of consecutive lines of `chain/`, the smallest first.
@@ -13,11 +13,11 @@ import msgspec
 
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import BlockContent, LateProof
-from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.state import decode_state
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
 
-Transition = tuple[str, msgspec.Raw, ChainState, BlockContent | None, list[LateProof], bytes]
+Transition = tuple[str, msgspec.Raw, msgspec.Raw, BlockContent | None, list[LateProof], bytes]
 decode_genesis = functools.cache(lambda data: msgspec.msgpack.decode(data, type=Genesis))
 data, records, offset = Path(sys.argv[1]).read_bytes(), [], 0
 while offset < len(data):
@@ -41,8 +41,8 @@ for record in sorted(records, key=len):
     arcs.clear()
     try:
         _, genesis, parent, content, proofs, root = msgspec.msgpack.decode(record, type=Transition)
-        rules = ChainRules(decode_genesis(bytes(genesis)), LinearScheme())
-    except msgspec.ValidationError:
+        rules, parent = ChainRules(decode_genesis(bytes(genesis)), LinearScheme()), decode_state(bytes(parent))
+    except ValueError:
         continue
     sys.settrace(trace_call)
     state = rules.apply_block(parent, content) if content else rules.apply_late_proofs(parent, proofs)[0]

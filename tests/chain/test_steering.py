@@ -78,10 +78,10 @@ def test_removal_bans_a_node_but_keeps_its_credit_and_revokes_an_unused_ticket(c
 
 
 def test_upgrade_ends_the_run_at_85_percent(create_chain):
-    chain, upgrade = create_chain(20), Upgrade(4, "9.1")
+    chain, upgrade = create_chain(20), Upgrade(5, "9.1")
     chain.append_block(create_steering(chain, upgrade))
-    chain.append_block(*(chain.create_presence(node_id, protocol_version=4) for node_id in range(16)))
-    state = chain.append_block(chain.create_presence(16, protocol_version=4))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5) for node_id in range(16)))
+    state = chain.append_block(chain.create_presence(16, protocol_version=5))
     assert (state.upgrade, state.is_finished) == (None, False)
     state = chain.append_block()
     assert (state.upgrade, state.is_finished, state.registry) == (upgrade, True, tuple(range(20)))
@@ -89,30 +89,30 @@ def test_upgrade_ends_the_run_at_85_percent(create_chain):
 
 def test_node_that_has_staged_another_protocol_is_not_ready(create_chain):
     chain = create_chain(4)
-    chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
-    chain.append_block(*(chain.create_presence(node_id, protocol_version=4 + (node_id == 3)) for node_id in range(4)))
+    chain.append_block(create_steering(chain, Upgrade(5, "9.1")))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5 + (node_id == 3)) for node_id in range(4)))
     assert not chain.append_block().upgrade
-    chain.append_block(chain.create_presence(3, protocol_version=4))
+    chain.append_block(chain.create_presence(3, protocol_version=5))
     assert chain.append_block().upgrade
 
 
 def test_upgrade_waits_for_a_ready_public_node(create_chain):
     chain = create_chain(8)
-    chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
+    chain.append_block(create_steering(chain, Upgrade(5, "9.1")))
     chain.append_block(
-        *(chain.create_presence(index, protocol_version=4, reachability=PUNCHABLE) for index in range(7))
+        *(chain.create_presence(index, protocol_version=5, reachability=PUNCHABLE) for index in range(7))
     )
     assert not chain.append_block().upgrade
-    chain.append_block(chain.create_presence(7, protocol_version=4))
+    chain.append_block(chain.create_presence(7, protocol_version=5))
     assert chain.append_block().upgrade
 
 
 def test_upgrade_waits_until_a_quorum_of_its_founders_has_no_misses(create_chain):
     chain = create_chain(7)
-    chain.append_block(*(chain.create_presence(node_id, protocol_version=4) for node_id in range(6)))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5) for node_id in range(6)))
     chain.append_block()
     chain.append_block(chain.create_attendance(absent=[4, 5]))
-    assert not chain.append_block(create_steering(chain, Upgrade(4, "9.1"))).upgrade
+    assert not chain.append_block(create_steering(chain, Upgrade(5, "9.1"))).upgrade
     assert not chain.append_block(chain.create_attendance(absent=[5])).upgrade
     assert chain.append_block().upgrade
 
@@ -120,27 +120,27 @@ def test_upgrade_waits_until_a_quorum_of_its_founders_has_no_misses(create_chain
 def test_upgrade_waits_for_a_ready_public_node_without_misses(create_chain):
     chain = create_chain(8)
     chain.append_block(
-        chain.create_presence(7, protocol_version=4),
-        *(chain.create_presence(index, protocol_version=4, reachability=PUNCHABLE) for index in range(7)),
+        chain.create_presence(7, protocol_version=5),
+        *(chain.create_presence(index, protocol_version=5, reachability=PUNCHABLE) for index in range(7)),
     )
     chain.append_block()
     chain.append_block(chain.create_attendance(absent=[7]))
-    assert not chain.append_block(create_steering(chain, Upgrade(4, "9.1"))).upgrade
+    assert not chain.append_block(create_steering(chain, Upgrade(5, "9.1"))).upgrade
     chain.append_block(chain.create_attendance(absent=[]))
     assert chain.append_block().upgrade
 
 
 def test_upgrade_that_is_pending_in_a_finished_run_is_futile(create_chain):
     chain = create_chain(4)
-    state = chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
+    state = chain.append_block(create_steering(chain, Upgrade(5, "9.1")))
     assert explain_futile_schedule(state) == {}
     assert explain_futile_schedule(replace(state, is_finished=True)) == {1: "the run finished at epoch 1"}
 
 
 def test_stopped_node_that_the_smallest_registry_cannot_evict_does_not_delay_an_upgrade(create_chain):
     chain = create_chain(4)
-    chain.append_block(create_steering(chain, Upgrade(4, "9.1")))
-    chain.append_block(*(chain.create_presence(node_id, protocol_version=4) for node_id in range(3)))
+    chain.append_block(create_steering(chain, Upgrade(5, "9.1")))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5) for node_id in range(3)))
     for _ in range(EVICTION_MISS_COUNT):
         assert not chain.append_block(chain.create_attendance(absent=[3])).upgrade
     assert chain.append_block().upgrade and 3 in chain.state.registry
@@ -241,7 +241,7 @@ def test_run_does_not_finish_before_its_adoption(create_chain, ready_epoch):
         ([(ChangeTraining(is_paused=True), 10), (ChangeTraining(is_paused=False), 15)], RemoveKey(bytes(16)), 26, "25"),
         ([(Authority(bytes(96), (bytes(96),), 1), 10)], RemoveKey(bytes(16)), 11, "retires its steering keys"),
         ([(RevokeInvitation(bytes(8), 99), 0)], RevokeInvitation(bytes(8), 99), 0, "already used or revoked"),
-        ([], Upgrade(3, "0.4.0"), 0, "not above the active 3"),
+        ([], Upgrade(4, "0.5.0"), 0, "not above the active 4"),
     ],
 )
 def test_change_is_futile_if_it_cannot_take_effect(create_chain, earlier, change, epoch, reason):

@@ -154,14 +154,14 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
     assert "out of sequence" in run_loom("steer submit change.json --data-directory ada").stderr
     assert "learning_rate_scale=0.0 is invalid" in run_loom("steer train --learning-rate-scale 0 --number 9").stderr
 
-    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 4 9.1 --key 1.key").stderr
+    assert "it has 1 signatures, but threshold=2" in submit_change(run_loom, "upgrade 5 9.1 --key 1.key").stderr
     assert run_loom("steer sign change.json --key 2.key").exit_status == 0
     assert "0 of 1" in run_loom("steer submit change.json --data-directory ada").stdout
     founder.terminate()
     assert founder.wait(TIMEOUT_SECONDS) == 0
-    ready = start_node("ada", "", protocol_version=4)
+    ready = start_node("ada", "", protocol_version=5)
     wait_for_log(ready, "ada", "finished")
-    assert "protocol 4 (release 9.1)" in run_loom("steer show ada").stdout.partition("Ended for")[2]
+    assert "protocol 5 (release 9.1)" in run_loom("steer show ada").stdout.partition("Ended for")[2]
     assert (result := run_loom("verify --device numpy --workers 1 ada")).exit_status == 0, result.stderr
 
 

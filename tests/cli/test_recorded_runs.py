@@ -1,4 +1,4 @@
-"""Releases 0.2.0 and 0.3.0 wrote these runs of `released_runs`, with their exports, credits and verification output."""
+"""Releases 0.2.0 to 0.4.0 wrote these runs of `released_runs`, with their exports, credits and verification output."""
 
 import asyncio
 import contextlib
@@ -11,23 +11,26 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from loom_mesh.api.checkpoint_mirror import CheckpointMirror
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import History, RetiredRunView
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.views import CreditsView
 from loom_mesh.audit.run_readers import open_run_reader
+from loom_mesh.cli.recruiting.signup_store import SignupStore
 from loom_mesh.cli.sources import open_stored_run
-from loom_mesh.crypto.blob_tree import build_index_blobs
+from loom_mesh.crypto.blob_tree import build_index_blobs, read_chunks
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.dataset import StoredLocations
 from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.stored_runs.genesis_4.chain.records import LedgerEntry
 from loom_mesh.stored_runs.interface import ReplayOptions
 
 RUNS_PATH = Path(__file__).parent / "released_runs"
 ALL_RUNS = pytest.mark.parametrize(
-    "options", ["protocol_1", "upgraded", "protocol_2", "successor", "data_sources"], indirect=True
+    "options", ["protocol_1", "upgraded", "protocol_2", "protocol_3", "successor", "data_sources"], indirect=True
 )
 ONE_RUN = pytest.mark.parametrize("options", ["successor"], indirect=True)
 
@@ -152,3 +155,20 @@ def test_api_rebuilds_lost_deltas_and_adopted_weights_from_moved_data(options):
         index_blobs = build_index_blobs([asyncio.run(load_checkpoint(reader))], reader.header.chunk_bytes)
         assert hash_bytes(index_blobs[-1]) == reader.read_entry(21).weights_root
         assert digests and all(map(store.has_blob, digests))
+
+
+@pytest.mark.parametrize("options", ["protocol_3"], indirect=True)
+def test_signup_database_of_the_release_opens(options, run_loom):
+    assert read_output(run_loom, "signup list --all").splitlines() == Path("signup.txt").read_text().splitlines()
+    store, token = SignupStore(Path("signup")), Path("signup-Grace.txt").read_text().removeprefix("token=")
+    store.collect_line(token)
+    assert store.find_request(token)[1] in Path("signup-lines.txt").read_text().split()
+
+
+@pytest.mark.parametrize("options", ["protocol_3"], indirect=True)
+def test_mirror_of_the_release_gives_its_snapshot(options):
+    with open_stored_run(DataDirectory(Path("node0"))) as reader:
+        mirror, store = CheckpointMirror("mirror", reader.header.run_id), MemoryStore()
+        root = reader.read_entry(288).weights_root
+        assert list(mirror.copy_chunks(288, root, reader.header.chunk_bytes, store))
+        assert list(read_chunks(root, store.read_blob)) == list(read_chunks(root, reader.source.read_blob))

@@ -1,4 +1,4 @@
-"""Continues the runs that releases 0.2.0 and 0.3.0 have stored. `released_runs/record.py` describes most of them."""
+"""Continues the runs that releases 0.2.0 to 0.4.0 have stored. `released_runs/record.py` describes most of them."""
 
 import contextlib
 import csv
@@ -38,6 +38,7 @@ TIMEOUT_SECONDS = 400
 REGISTRIES = {
     "protocol_1": ["node0", "node1", "node2", "node5"],
     "protocol_2": ["node0", "node1", "node2", "node3", "node6"],
+    "protocol_3": ["node0", "node1", "node2", "node3", "node6"],
     "upgraded": ["node0", "node1", "node2", "node3", "node4"],
     "successor": ["node0", "node1", "node2", "node3"],
 }

@@ -70,8 +70,8 @@ def ended_chain(create_stored_chain):
     """An adoption is pending, node 0 is not ready, and node 1 withdraws its readiness in the last block."""
     chain = create_stored_chain(names=NAMES, audit_fraction=0.0).append_epochs(1)
     chain.append_epoch(body=(create_steering(chain, AdoptWeights(1, chain.archive.read_weights_root(1))),))
-    presences = [create_presence(chain, node_id, 4) for node_id in range(1, len(NAMES))]
-    chain.append_epoch(body=(create_steering(chain, Upgrade(4, "9.1")), *presences))
+    presences = [create_presence(chain, node_id, 5) for node_id in range(1, len(NAMES))]
+    chain.append_epoch(body=(create_steering(chain, Upgrade(5, "9.1")), *presences))
     chain.append_epoch(body=(create_presence(chain, 1, 0),))
     return chain
 
@@ -138,7 +138,7 @@ def prepare_takeover(chain, node_id, peer_addresses=()):
     with directory.open_store() as store:
         create_initial_log(store)
         first_start._write_origin(directory, store.directory, first_start._INITIAL_LOG)
-    release = Release("loom", "9.1", 4)
+    release = Release("loom", "9.1", 5)
     write_release_file(directory.active_release_path, ActiveRelease(release, chain.genesis.seed, peer_addresses))
 
 
@@ -153,7 +153,7 @@ def has_log_after_upgrade(directory):
 def test_only_the_original_directory_of_a_founder_gets_a_vote_log_once(
     ended_chain, monkeypatch, tmp_path, node_id, is_founder
 ):
-    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 4)
+    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 5)
     directory = ended_chain.directory
     UpgradeRecords(directory, ended_chain.genesis.run_id).write_record(RecordKind.END, encode_latest_block(ended_chain))
     prepare_takeover(ended_chain, node_id)

@@ -239,11 +239,11 @@ def test_members_get_all_credit_of_a_run_that_an_upgrade_ends(monkeypatch, perio
     simulation = start_simulation(final_epoch=70, node_count=8)
     *others, outdated = hosts = simulation.hosts
     assert simulation.run_to_epoch(14)
-    submit_change(simulation, Upgrade(4, "9.1"))
+    submit_change(simulation, Upgrade(5, "9.1"))
     for host in others:
-        host.process.core.membership.update_profile(protocol_version=4)
+        host.process.core.membership.update_profile(protocol_version=5)
     assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in hosts))
     state = outdated.process.core.tip.state
-    assert state.upgrade == Upgrade(4, "9.1") and simulation.get_credit(outdated) < state.epoch < 70
+    assert state.upgrade == Upgrade(5, "9.1") and simulation.get_credit(outdated) < state.epoch < 70
     assert simulation.run_until(lambda: {read_credit(a, b) for a in hosts for b in hosts} == {state.epoch}, 300)
     assert simulation.monitor.latest_state.epoch == state.epoch and simulation.monitor.records.violations == []

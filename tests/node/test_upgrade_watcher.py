@@ -29,10 +29,10 @@ LAST_EPOCH = 7
 def create_ready_chain(create_stored_chain, epoch):
     """All such chains have the same blocks, and `LAST_EPOCH` activates the upgrade."""
     chain = create_stored_chain(names=NAMES, audit_fraction=0.0).append_epochs(1)
-    chain.append_epoch(body=tuple(create_presence(chain, node_id, 4) for node_id in range(len(NAMES))))
+    chain.append_epoch(body=tuple(create_presence(chain, node_id, 5) for node_id in range(len(NAMES))))
     chain.append_epochs(min(epoch, LAST_EPOCH - 1) - 2)
     if epoch == LAST_EPOCH:
-        chain.append_epoch(body=(create_steering(chain, Upgrade(4, "9.1")),))
+        chain.append_epoch(body=(create_steering(chain, Upgrade(5, "9.1")),))
     return chain
 
 
@@ -63,8 +63,8 @@ def peer(create_stored_chain, monkeypatch):
         return data
 
     monkeypatch.setattr(upgrade_records, "fetch_record", fetch_record)
-    monkeypatch.setattr(upgrade_watcher, "read_staged_release", lambda _: Release("loom", "9.1", 4))
-    monkeypatch.setattr(upgrade_watcher, "probe_release", lambda _: Release("loom", "9.1", 4))
+    monkeypatch.setattr(upgrade_watcher, "read_staged_release", lambda _: Release("loom", "9.1", 5))
+    monkeypatch.setattr(upgrade_watcher, "probe_release", lambda _: Release("loom", "9.1", 5))
     return chain
 
 
@@ -107,7 +107,7 @@ def test_founder_keeps_its_vote_after_a_false_start_record(peer, create_stored_c
     assert asyncio.run(create_watcher(chain)[0]._try_hand_over())
     records.write_record("block-2", block)
     prepare_takeover(chain, 0, peer_addresses=(("127.0.0.1", 1),))
-    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 4)
+    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 5)
     monkeypatch.setattr(upgrade, "time", Mock(sleep=lambda _: pytest.fail("the node waits for the successor's start")))
     monkeypatch.setattr(VoteStore, "lacks_signature", lambda _, topic: is_rolled_back and topic.epoch == 4)
     assert has_log_after_upgrade(chain.directory) != is_rolled_back
@@ -115,6 +115,6 @@ def test_founder_keeps_its_vote_after_a_false_start_record(peer, create_stored_c
 
 @pytest.mark.parametrize("is_finished", [False, True])
 def test_only_an_unfinished_run_announces_a_pending_upgrade(stored_chain, is_finished):
-    stored_chain.append_epoch(body=(create_steering(stored_chain, Upgrade(4, "9.1")),))
+    stored_chain.append_epoch(body=(create_steering(stored_chain, Upgrade(5, "9.1")),))
     _, core = create_watcher(stored_chain, replace(stored_chain.tip.state, is_finished=is_finished))
     assert (core.services.reporter.upgrade_notice is None) == is_finished

@@ -196,7 +196,7 @@ def find_released_copy(host, original):
     return run
 
 
-@pytest.mark.parametrize(("name", "version"), [("protocol_1", 3), ("protocol_2", 4)])
+@pytest.mark.parametrize(("name", "version"), [("protocol_1", 3), ("protocol_2", 4), ("protocol_3", 5)])
 def test_frozen_run_with_state_roots_is_handed_over(monkeypatch, tmp_path, name, version):
     simulation, (reader,) = continue_released_run(monkeypatch, tmp_path, 1, name=f"{name}/node0", last_epoch=12)
     assert reader.header.version == version

@@ -15,6 +15,8 @@ from loom_mesh.stored_runs.genesis_2.reader import Genesis2Reader
 from loom_mesh.stored_runs.genesis_2.records import Genesis as Genesis2
 from loom_mesh.stored_runs.genesis_4.chain.genesis import Genesis as Genesis4
 from loom_mesh.stored_runs.genesis_4.reader import Genesis4Reader
+from loom_mesh.stored_runs.genesis_5.chain.genesis import Genesis as Genesis5
+from loom_mesh.stored_runs.genesis_5.reader import Genesis5Reader
 from loom_mesh.stored_runs.interface import RunReader, RunSource, decode_genesis
 
 _Format = tuple[type, Callable[[Any, RunSource, SignatureScheme], RunReader]]
@@ -23,6 +25,7 @@ _FROZEN_FORMATS: dict[int, _Format] = {
     2: (Genesis2, Genesis2Reader),
     3: (Genesis4, Genesis4Reader),
     4: (Genesis4, Genesis4Reader),
+    5: (Genesis5, Genesis5Reader),
 }
 
 

@@ -33,7 +33,7 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
 
-GENESIS_VERSION: Final = 5
+GENESIS_VERSION: Final = 6
 
 StructT = TypeVar("StructT", bound=Struct)
 
@@ -116,7 +116,7 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     members: tuple[Member, ...]
     seed: bytes
     plan_checksum: Digest
-    version: Literal[5] = GENESIS_VERSION
+    version: Literal[6] = GENESIS_VERSION
     predecessor: Predecessor | None = None
 
     def __post_init__(self) -> None:

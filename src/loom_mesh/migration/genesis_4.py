@@ -1,11 +1,8 @@
 """The inheritance of a run of genesis version 3 or 4: its frozen state, converted to the live records."""
 
 import contextlib
-import functools
 from collections.abc import Callable
-from typing import Any, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
@@ -21,12 +18,9 @@ from loom_mesh.chain.records import (
     Profile,
     Steering,
 )
-from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.errors import ChainError
-from loom_mesh.learning.checkpoint import resize_forecasts
-from loom_mesh.learning.interface import Checkpoint
-from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.migration.archive_source import ArchiveSource, convert_record
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.successor import create_registry_member, reschedule_steering
 from loom_mesh.stored_runs.genesis_4.audit.ledger import load_verified_tip
@@ -36,15 +30,6 @@ from loom_mesh.stored_runs.genesis_4.chain.checkpoints import create_commitment_
 from loom_mesh.stored_runs.genesis_4.chain.state import ChainState, MergedResult
 from loom_mesh.stored_runs.genesis_4.chain.steering import find_upcoming_adoption
 from loom_mesh.stored_runs.genesis_4.reader import Genesis4Reader
-from loom_mesh.stored_runs.genesis_4.storage.archive import Archive
-from loom_mesh.stored_runs.interface import ProgressTracker, ReplayOptions
-
-Value = TypeVar("Value")
-
-
-def _convert_record(frozen: Any, live_type: type[Value]) -> Value:
-    """The two types must have the same encoding."""
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(frozen), type=live_type)
 
 
 def count_trained_epochs(state: ChainState, read_state: Callable[[int], ChainState]) -> int:
@@ -70,13 +55,12 @@ def _collect_open_tasks(run_id: bytes, state: ChainState) -> tuple[OpenTasks, ..
             if period.key
         }
         state = replace(state, merged_results=results)
-    return _convert_record(archive_open_tasks(run_id, state).archived_tasks, tuple[OpenTasks, ...])
+    return convert_record(archive_open_tasks(run_id, state).archived_tasks, tuple[OpenTasks, ...])
 
 
-class Genesis4Source:
+class Genesis4Source(ArchiveSource[Genesis4Reader]):
     def __init__(self, reader: Genesis4Reader) -> None:
-        assert isinstance(reader.archive, Archive)
-        self._reader, self._archive = reader, reader.archive
+        super().__init__(reader, load_verified_tip)
 
     def derive_inheritance(self, epoch: int) -> Inheritance:
         genesis, state = self._reader.genesis, self._reader.add_late_credit(self._reader.verify_state(epoch))
@@ -87,19 +71,19 @@ class Genesis4Source:
             epoch=epoch,
             block_hash=state.block_hash,
             weights_root=bytes(DIGEST_BYTES),
-            accounts=_convert_record(list_all_accounts(state), tuple[ExpiredAccount, ...]),
+            accounts=convert_record(list_all_accounts(state), tuple[ExpiredAccount, ...]),
             state=self._convert_state(state),
             earlier_run_ids=genesis.ancestor_run_ids,
             earlier_epochs=(earlier.epoch,) if earlier else (),
-            adoption=_convert_record(adoption, AdoptWeights) if adoption else None,
+            adoption=convert_record(adoption, AdoptWeights) if adoption else None,
             replaced_run_ids=(earlier.replaced_run_ids or ()) if earlier else (),
             invitation_runs=((genesis.run_id, epoch),),  # It has no record of the invitations that earlier runs used.
             lowest_loss=(earlier.lowest_loss or None) if earlier and not state.controls.adoption_epoch else None,
-            late_proofs=_convert_record(late_proofs, tuple[LateProof, ...]),
+            late_proofs=convert_record(late_proofs, tuple[LateProof, ...]),
         )
         return Inheritance(
-            config=_convert_record(replace(genesis.config, initial_weights_hash=None), RunConfig),
-            members=self._list_members(state) if epoch else _convert_record(genesis.members, tuple[Member, ...]),
+            config=convert_record(replace(genesis.config, initial_weights_hash=None), RunConfig),
+            members=self._list_members(state) if epoch else convert_record(genesis.members, tuple[Member, ...]),
             predecessor=predecessor,
             planned_node_count=genesis.plan.node_count,
             adoption_epoch=state.controls.adoption_epoch,
@@ -109,10 +93,10 @@ class Genesis4Source:
 
     def _convert_state(self, state: ChainState) -> InheritedState:
         controls = [replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments]
-        pending_steering = _convert_record(state.pending_steering, tuple[Steering, ...])
+        pending_steering = convert_record(state.pending_steering, tuple[Steering, ...])
         return InheritedState(
-            authority=_convert_record(state.authority, Authority),
-            controls=_convert_record(controls, tuple[TrainingControls, ...]),
+            authority=convert_record(state.authority, Authority),
+            controls=convert_record(controls, tuple[TrainingControls, ...]),
             steering_count=state.steering_count,
             pending_steering=reschedule_steering(pending_steering, state.epoch),
             trained_epoch_count=count_trained_epochs(state, self._reader.verify_state),
@@ -126,28 +110,7 @@ class Genesis4Source:
     def _list_members(self, state: ChainState) -> tuple[Member, ...]:
         members = []
         for account in (state.accounts[node_id] for node_id in state.registry if node_id not in state.banned):
-            old, identity = account.profile, _convert_record(account.identity, Identity)
+            old, identity = account.profile, convert_record(account.identity, Identity)
             profile = Profile(old.reachability, old.uplink_bytes_per_second, tokens_per_second=old.tokens_per_second)
             members.append(create_registry_member(identity, profile, self._reader.genesis.founder_addresses))
         return tuple(members)
-
-    def load_checkpoint(
-        self,
-        predecessor: Predecessor,
-        learner: SketchLearner,
-        options: ReplayOptions,
-        track_progress: ProgressTracker,
-        may_restore: bool,
-    ) -> Checkpoint:
-        """Both learners have the same tensors."""
-        archive, old_learner, adoption = self._archive, self._reader.bind_learner(options)(), predecessor.adoption
-        epoch = adoption.source_epoch if adoption else predecessor.epoch
-        if adoption and epoch in archive.store.list_snapshots():  # Its ledger entry may not be stored.
-            chunks = read_chunks(adoption.weights_root, functools.partial(archive.read_blob, epoch))
-            checkpoint = old_learner.deserialize_checkpoint(chunks)
-        else:
-            checkpoint = load_verified_tip(archive, old_learner, epoch, track_progress, may_restore).checkpoint
-        return Checkpoint(0, resize_forecasts(Checkpoint(0, checkpoint.tensors), learner.pipeline_depth))
-
-    def find_weights_epoch(self, options: ReplayOptions) -> int:
-        return self._archive.read_latest_tip(self._reader.bind_learner(options)()).state.epoch

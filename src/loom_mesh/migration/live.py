@@ -1,6 +1,5 @@
 """The inheritance of a run of the live genesis version."""
 
-import functools
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -13,15 +12,10 @@ from loom_mesh.chain.open_credit import collect_open_tasks
 from loom_mesh.chain.records import LateProof
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import find_upcoming_adoption
-from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.crypto.hashing import DIGEST_BYTES
-from loom_mesh.learning.checkpoint import resize_forecasts
-from loom_mesh.learning.interface import Checkpoint
-from loom_mesh.learning.learner import SketchLearner
+from loom_mesh.migration.archive_source import ArchiveSource
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.successor import create_registry_member, reschedule_steering
-from loom_mesh.storage.archive import Archive
-from loom_mesh.stored_runs.interface import ProgressTracker, ReplayOptions
 
 
 def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequence[LateProof] = ()) -> Inheritance:
@@ -70,32 +64,11 @@ def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequen
     )
 
 
-class LiveSource:
+class LiveSource(ArchiveSource[LiveReader]):
     def __init__(self, reader: LiveReader) -> None:
-        assert isinstance(reader.archive, Archive)
-        self._reader, self._archive = reader, reader.archive
+        super().__init__(reader, load_verified_tip)
 
     def derive_inheritance(self, epoch: int) -> Inheritance:
         state = self._reader.add_late_credit(self._reader.verify_state(epoch))
         late_proofs = self._archive.read_late_proofs() if state.is_finished else ()
         return inherit_current_run(self._reader.genesis, state, late_proofs)
-
-    def load_checkpoint(
-        self,
-        predecessor: Predecessor,
-        learner: SketchLearner,
-        options: ReplayOptions,
-        track_progress: ProgressTracker,
-        may_restore: bool,
-    ) -> Checkpoint:
-        archive, old_learner, adoption = self._archive, self._reader.bind_learner(options)(), predecessor.adoption
-        epoch = adoption.source_epoch if adoption else predecessor.epoch
-        if adoption and epoch in archive.store.list_snapshots():  # Its ledger entry may not be stored.
-            chunks = read_chunks(adoption.weights_root, functools.partial(archive.read_blob, epoch))
-            checkpoint = old_learner.deserialize_checkpoint(chunks)
-        else:
-            checkpoint = load_verified_tip(archive, old_learner, epoch, track_progress, may_restore).checkpoint
-        return Checkpoint(0, resize_forecasts(checkpoint, learner.pipeline_depth))
-
-    def find_weights_epoch(self, options: ReplayOptions) -> int:
-        return self._archive.read_latest_tip(self._reader.bind_learner(options)()).state.epoch

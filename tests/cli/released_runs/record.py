@@ -132,7 +132,7 @@ def copy_recording(directory, output_directory, stored_indices):
             connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
-def record_protocol_2(mesh, output_directory):
+def steer_members(mesh):
     """node5 is banned, node6 joins with an invitation, node4 crashes and is evicted, and node7 keeps its ticket."""
     mesh.start_founders(6)
     mesh.wait_for_epochs(6)
@@ -149,6 +149,34 @@ def record_protocol_2(mesh, output_directory):
     mesh.kill_nodes(4)
     mesh.steer("train --sequence-count 6 --epoch 100000")
     mesh.wait_for_epochs(24)
+
+
+def record_protocol_2(mesh, output_directory):
+    steer_members(mesh)
+    mesh.save_results(output_directory, (0, 4))
+
+
+def record_protocol_3(mesh, output_directory):
+    """Release 0.4.0 also writes a mirror, an invitation file and a sign-up database."""
+    mesh.release = "0.4.0"
+    steer_members(mesh)
+    mesh.run_loom("invite --label Ada --source node0")
+    mesh.save_output("signup-lines.txt", "invite --count 3 --source node0")
+    mesh.run_loom("signup add signup-lines.txt --signup-directory signup")
+    address = f"127.0.0.1:{mesh.first_port + 9}"
+    mesh.processes[9] = subprocess.Popen(
+        mesh.build_command(f"signup --signup-directory signup --listen {address}"), cwd=mesh.directory
+    )
+    time.sleep(5)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for name in ("Grace", "Alan"):
+        with opener.open(f"http://{address}/", f"name={name}&contact={name}%40example.org&message=".encode()) as page:
+            (mesh.directory / f"signup-{name}.txt").write_text(page.url.partition("?")[2])
+    mesh.run_loom("signup approve 1 --signup-directory signup")
+    mesh.kill_nodes()
+    mesh.save_output("signup.txt", "signup list --all --signup-directory signup")
+    mesh.save_output("invitations.csv", "invitations node0")
+    mesh.run_loom("publish node0 --output-directory mirror")
     mesh.save_results(output_directory, (0, 4))
 
 
@@ -197,7 +225,12 @@ def main():
     working_directory = Path(output_directory + ".work").absolute()
     working_directory.mkdir(parents=True)
     mesh = Mesh(Path(releases), working_directory, int(first_port), "0.3.0")
-    recorders = {"protocol_2": record_protocol_2, "upgraded": record_upgraded, "successor": record_successor}
+    recorders = {
+        "protocol_2": record_protocol_2,
+        "protocol_3": record_protocol_3,
+        "upgraded": record_upgraded,
+        "successor": record_successor,
+    }
     try:
         recorders[name](mesh, Path(output_directory))
     finally:

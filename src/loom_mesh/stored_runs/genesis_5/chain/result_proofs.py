@@ -1,0 +1,109 @@
+"""Credit that needs no other member of the group.
+
+The commitment of a merged update covers a public key whose secret is the update's `change_hash`. That
+hash depends on every task since the group's offset was cleared, so one signature proves all of them. See
+journal/bugs/credit-needs-absent-peers.md.
+"""
+
+from msgspec.structs import replace
+
+from loom_mesh.crypto.hashing import hash_values
+from loom_mesh.crypto.keys import verify_update_signature
+from loom_mesh.stored_runs.genesis_5.chain.bitmaps import build_mask
+from loom_mesh.stored_runs.genesis_5.chain.checkpoints import create_commitment_salt, hash_update_key
+from loom_mesh.stored_runs.genesis_5.chain.credit import list_creditable_epochs
+from loom_mesh.stored_runs.genesis_5.chain.epoch_records import Assignment
+from loom_mesh.stored_runs.genesis_5.chain.open_credit import (
+    CURRENT_RUN,
+    add_commitments,
+    get_window,
+    has_commitment,
+    list_owned_epochs,
+    read_commitments,
+    remove_owned_tasks,
+    replace_rows,
+)
+from loom_mesh.stored_runs.genesis_5.chain.records import (
+    COMMITMENT_BYTES,
+    Forgery,
+    LateProof,
+    OpenTasks,
+    hash_statement,
+)
+from loom_mesh.stored_runs.genesis_5.chain.signing import Verifier
+from loom_mesh.stored_runs.genesis_5.chain.state import ChainState, CreditPeriod
+
+
+def lacks_commitment(state: ChainState, epoch: int, group: int) -> bool:
+    """Return whether an update awaits credit that no proof can give, as when its block lacks a merged slice."""
+    return (
+        state.find_merged_epoch(epoch) is not None
+        and not has_commitment(state, epoch, group)
+        and any(
+            period.group == group and epoch in period.epochs and min(period.credited) < period.epoch_mask
+            for period in state.credit_periods
+        )
+    )
+
+
+def verify_attested_commitment(verifier: Verifier, assignment: Assignment, item: Forgery) -> bool:
+    return (
+        item.attestation.topic.index == 0
+        and len(item.statement.commitments) == COMMITMENT_BYTES
+        and item.attestation.digest == hash_statement(item.statement)
+        and verifier.verify_attestation(assignment, item.attestation)
+    )
+
+
+def add_attested_commitment(verifier: Verifier, state: ChainState, item: Forgery) -> ChainState | None:
+    """Return None unless `item` is valid and supplies a commitment that `state` lacks."""
+    epoch, group = item.attestation.topic.epoch, item.attestation.topic.group
+    assignment = state.find_assignment(epoch) if lacks_commitment(state, epoch, group) else None
+    if assignment is None or not verify_attested_commitment(verifier, assignment, item):
+        return None
+    return add_commitments(state, assignment, {group: item.statement.commitments})
+
+
+def build_late_proof_message(key_hash: bytes) -> bytes:
+    """It names no run, because the signing key belongs to one task, and a successor accepts the same proof."""
+    return hash_values("late proof", key_hash)
+
+
+def opens_commitment(proof: LateProof, row: OpenTasks) -> bool:
+    if row.group != proof.group or proof.epoch not in get_window(row):
+        return False
+    salt = create_commitment_salt(proof.epoch, proof.group)
+    return read_commitments(row).get(proof.epoch) == hash_update_key(salt, proof.key)
+
+
+def _credit_period(state: ChainState, period: CreditPeriod, proof: LateProof, first_epoch: int) -> CreditPeriod:
+    for index, node_id in enumerate(period.members):
+        if state.get_key_hash(node_id) == proof.key_hash:
+            epochs = (
+                item for item in list_creditable_epochs(state, period, node_id) if first_epoch <= item <= proof.epoch
+            )
+            mask = period.credited[index] | build_mask(epoch - period.first_epoch for epoch in epochs)
+            return replace(period, credited=(*period.credited[:index], mask, *period.credited[index + 1 :]))
+    return period
+
+
+def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[ChainState, int]:
+    epochs = [epoch for epoch in list_owned_epochs(row, proof.key_hash) if epoch <= proof.epoch]
+    remainder, task_count = remove_owned_tasks(row, proof.key_hash, proof.epoch), len(epochs)
+    if row.run_prefix == CURRENT_RUN:
+        periods = list(state.credit_periods)
+        for index, previous in enumerate(state.credit_periods):
+            if previous.group == proof.group:
+                periods[index] = _credit_period(state, previous, proof, row.first_epoch)
+                task_count += (sum(periods[index].credited) - sum(previous.credited)).bit_count()
+        proved_tasks = (*state.proved_tasks, *((proof.key_hash, epoch) for epoch in epochs))
+        state = replace(state, credit_periods=tuple(periods), proved_tasks=proved_tasks)
+    return replace_rows(state, (remainder if item is row else item for item in state.open_tasks)), task_count
+
+
+def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
+    """Return `state` without the open tasks that `proof` covers, and their count, or None if it credits nothing."""
+    results = (_apply_to_row(state, proof, row) for row in state.open_tasks if opens_commitment(proof, row))
+    result = next((item for item in results if item[1]), None)
+    message = build_late_proof_message(proof.key_hash)
+    return result if result and verify_update_signature(proof.key, message, proof.signature) else None
