@@ -113,6 +113,17 @@ def test_mergers_that_sign_different_inputs_still_produce_one_slice(start_mesh, 
     assert simulation.list_lagging_hosts(3) == []
 
 
+def test_merger_signs_no_merge_until_its_inputs_are_synced(start_mesh):
+    simulation = start_mesh(node_count=4, max_hostile_fraction=0, audit_fraction=1)
+    (merger,) = simulation.monitor.latest_state.assignments[0].era.groups[0]
+    assert simulation.run_to_epoch(4)
+    simulation.hosts[merger].disk.is_full, events = True, simulation.monitor.records.events
+    event_count = len(events)
+    assert simulation.run_to_epoch(8)
+    names = [name for _, host, name, fields in events[event_count:] if host == merger and fields.get("stage") == 1]
+    assert "attested" not in names[names.index("merged") :]
+
+
 def test_block_that_omits_held_parts_is_refused(start_mesh, monkeypatch):
     build_block = BlockAssembler.build_block
     monkeypatch.setattr(
