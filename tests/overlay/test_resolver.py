@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
-from loom_mesh.network.chunks import MAX_LEASE_LENGTH, Chunk, ChunkKey, ChunkLease, ChunkRequest
+from loom_mesh.network.chunks import MAX_LEASE_LENGTH, Chunk, ChunkKey, ChunkLease, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.overlay.chunk_server import ChunkServer
 from loom_mesh.overlay.effects import CancelMessages, Outbox, SendMessage, StartTimer
@@ -173,6 +173,16 @@ def test_queries_for_a_missing_chunk_back_off_and_its_arrival_is_announced(sched
     source.accept_chunk(ChunkKey(0), None, create_chunk(ChunkKey(0)))
     scheduler.advance_time(CHUNK_BYTES / UPLINK + 0.5)
     assert node.chunks
+
+
+def test_offers_and_refusals_do_not_keep_the_queue_of_a_holder_full(scheduler, create_node):
+    source, key, chunks, client_count = create_node(), ChunkKey(0), [], 60
+    source.chunks[key] = b"part"
+    for client in (create_node() for _ in range(client_count)):
+        client.resolver.fetch_chunk(key, 4, [source.key], lambda _, data: not chunks.append(data))
+    scheduler.advance_time(20)
+    assert len(chunks) == client_count
+    assert source.sent_counts[ChunkStatus] <= 3 * client_count
 
 
 def run_stream(scheduler, node, parent, holders, indices):

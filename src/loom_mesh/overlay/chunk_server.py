@@ -25,7 +25,7 @@ MAX_QUEUED_CHUNK_COUNT = 2  # A request that would wait for more chunks of its s
 MIN_QUEUE_BYTES = 2000  # ...unless the queue is this short.
 URGENT_PEER_SHARE = 1 / 8  # Of `max_peer_bytes`. Further replies do not overtake bulk data.
 STATUS_BYTES = 100  # Upper bound on a ChunkStatus at IP level.
-MIN_CREDIT_WAIT_SECONDS = 0.1
+MIN_RETRY_SECONDS = 0.1
 OFFERS_PER_CHUNK = 3  # For queries that precede the chunk. More would draw requests that must be refused.
 
 PeerId = TypeVar("PeerId", bound=Hashable)
@@ -61,6 +61,7 @@ class ChunkServer(Generic[PeerId]):
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._leases: dict[int, dict[PeerId, tuple[float, list[int]]]] = {}  # By stream: each peer's rank and indices.
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
+        self._deferred_offers: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._batch: list[_Push[PeerId]] | None = None
         self._served_bytes: Counter[PeerId] = Counter()
         self.max_peer_bytes = float("inf")  # Replies to one peer end at this count in a window.
@@ -138,7 +139,7 @@ class ChunkServer(Generic[PeerId]):
 
     def handle_request(self, peer: PeerId, request: ChunkRequest) -> None:
         key = request.key
-        for pending in (self._queries, self._deferred_pushes):
+        for pending in (self._queries, self._deferred_pushes, self._deferred_offers):
             if (peer, key) in pending:
                 pending.remove((peer, key))
         if request.action == ChunkAction.CANCEL:
@@ -146,9 +147,7 @@ class ChunkServer(Generic[PeerId]):
             return
         size, priority = self.estimate_size(peer, key), self._get_reply_priority(peer, key)
         if request.action == ChunkAction.SEND:
-            if size is not None and self._transport.get_queued_bytes(priority) <= max(
-                self.min_queue_bytes, MAX_QUEUED_CHUNK_COUNT * size
-            ):
+            if size is not None and self._count_excess_bytes(priority, size) <= 0:
                 self._outbox.cancel_messages((peer, key))  # A copy for a lease may still be queued.
                 data = self._read_chunk(peer, key) if self._can_reply(peer, key, estimate_wire_bytes(size)) else None
                 if data is not None and self._send_reply(peer, Chunk(key, data), priority):
@@ -164,9 +163,31 @@ class ChunkServer(Generic[PeerId]):
         data = self._read_chunk(peer, key)
         return None if data is None else len(data)
 
-    def _offer_chunk(self, peer: PeerId, key: ChunkKey) -> None:
-        """The offer waits behind the queued chunks, so the holder whose link is idle first gets the request."""
-        self._send_reply(peer, ChunkStatus(key, True), self._get_reply_priority(peer, key))
+    def _offer_chunk(self, peer: PeerId, key: ChunkKey, pending_bytes: int = 0) -> None:
+        """The offer waits behind the queued chunks, so the holder whose link is idle first gets the request.
+
+        It joins only a queue that admits that request. Offers and refusals could otherwise keep the queue full.
+        `pending_bytes` are those of the same event, which the transport has not queued yet.
+        """
+        if (size := self.estimate_size(peer, key)) is None:
+            return
+        priority = self._get_reply_priority(peer, key)
+        if (excess_bytes := self._count_excess_bytes(priority, size) + pending_bytes) <= 0:
+            self._send_reply(peer, ChunkStatus(key, True), priority)
+        else:
+            self._deferred_offers.append((peer, key))
+            delay = max(MIN_RETRY_SECONDS, excess_bytes / self._transport.uplink_bytes_per_second)
+            self._timers.schedule("offers", delay, self._resume_offers)
+
+    def _resume_offers(self) -> None:
+        offers = list(self._deferred_offers)
+        self._deferred_offers.clear()
+        for index, (peer, key) in enumerate(offers):
+            self._offer_chunk(peer, key, index * STATUS_BYTES)
+
+    def _count_excess_bytes(self, priority: Priority, size: int) -> int:
+        """Return the queued bytes beyond those behind which a reply with a chunk of `size` may wait."""
+        return self._transport.get_queued_bytes(priority) - max(self.min_queue_bytes, MAX_QUEUED_CHUNK_COUNT * size)
 
     def _get_reply_priority(self, peer: PeerId, key: ChunkKey) -> Priority:
         is_heavy_user = self._served_bytes[peer] > URGENT_PEER_SHARE * self.max_peer_bytes
@@ -209,7 +230,7 @@ class ChunkServer(Generic[PeerId]):
             elif is_refused or byte_count + self._count_reserved_bytes(key) > available_bytes:
                 self._deferred_pushes.append((peer, key))
                 if is_refused:  # The receiver's window can start a moment after this node's.
-                    delay = max(MIN_CREDIT_WAIT_SECONDS, MIN_QUEUE_BYTES / self._transport.uplink_bytes_per_second)
+                    delay = max(MIN_RETRY_SECONDS, MIN_QUEUE_BYTES / self._transport.uplink_bytes_per_second)
                     self._timers.schedule("credit", delay, self._resume_pushes)
             else:
                 queued_bytes += byte_count
