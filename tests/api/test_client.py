@@ -1,10 +1,20 @@
+import contextlib
+import gc
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.api import client as client_module
+from loom_mesh.api import remote_node
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import ApiError
 from loom_mesh.api.remote_node import RemoteNode
+from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.errors import ChainError
 
 
@@ -67,3 +77,57 @@ def test_download_deletes_the_partial_files_of_other_epochs(stored_chain, start_
         (directory / name).write_bytes(b"x")
     MeshClient(start_api(stored_chain), stored_chain.run_id).download_weights(directory / "[a]")
     assert {path.name for path in directory.iterdir()} == {"[a]", *other_names}
+
+
+def test_second_download_to_one_path_waits_for_the_first(stored_chain, start_api, tmp_path, monkeypatch):
+    url, stream_response, barrier = start_api(stored_chain), remote_node.stream_response, threading.Barrier(2)
+
+    def stream_together(url, route, *limits):
+        if "/weights" in route:
+            with contextlib.suppress(threading.BrokenBarrierError):
+                barrier.wait(1)
+        return stream_response(url, route, *limits)
+
+    monkeypatch.setattr(remote_node, "stream_response", stream_together)
+    (directory := tmp_path / "downloads").mkdir()
+    clients = [MeshClient(url, stored_chain.run_id) for _ in range(2)]
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(lambda client: client.download_weights(directory / "weights"), clients))
+    expected = b"".join(stored_chain.learner.serialize_checkpoint(stored_chain.tip.checkpoint))
+    assert [path.read_bytes() for path in directory.iterdir()] == [expected]
+
+
+def test_false_partial_file_is_not_blamed_on_the_node(stored_chain, start_api, tmp_path):
+    (tmp_path / f"weights.{stored_chain.archive.read_weights_root(6)[:8].hex()}.partial").write_bytes(b"false bytes")
+    assert MeshClient(start_api(stored_chain), stored_chain.run_id).download_weights(tmp_path / "weights").epoch == 6
+
+
+def test_client_refuses_a_node_that_has_continued_in_another_run(stored_chain, create_stored_chain, start_api):
+    client = MeshClient(start_api(stored_chain), stored_chain.run_id)
+    client.fetch_credits()
+    successor = create_stored_chain(names=("a", "b", "c", "d")).append_epochs(1)
+    client._node.url = client._reader.source.url = start_api(successor)
+    with pytest.raises(ChainError, match=f"serves run {successor.run_id}"):
+        client.fetch_credits()
+
+
+def test_genesis_that_cannot_be_hashed_is_an_api_error(monkeypatch):
+    monkeypatch.setattr(remote_node, "fetch_json", lambda *_: b"{}")
+    monkeypatch.setattr(remote_node, "open_run_reader", lambda *_: hash_values("genesis", 10**30))
+    with pytest.raises(ApiError, match="unexpected response"):
+        MeshClient("http://127.0.0.1:1", "00" * 32)
+
+
+@pytest.mark.parametrize("device", ["disk", "cpu"])
+def test_files_of_an_offloaded_model_last_as_long_as_the_model(stored_chain, start_api, monkeypatch, device):
+    class Model:
+        def __init__(self, directory):
+            self.path, self.hf_device_map = Path(directory, "model.safetensors"), {"lm_head": device}
+
+    transformers = SimpleNamespace(AutoModelForCausalLM=SimpleNamespace(from_pretrained=Model))
+    monkeypatch.setattr(client_module, "_import_transformers", lambda *_: transformers)
+    model = MeshClient(start_api(stored_chain), stored_chain.run_id).fetch_model()
+    assert (path := model.path).exists() == (device == "disk")
+    del model
+    gc.collect()
+    assert not path.parent.exists()

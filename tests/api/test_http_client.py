@@ -1,11 +1,44 @@
 import contextlib
+import gzip
+import http.server
 import socket
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.api.http_client import ApiError, stream_response
+from loom_mesh import __version__
+from loom_mesh.api import http_client
+from loom_mesh.api.http_client import ApiError, DeadlineError, limit_request_time, stream_response
+from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.learning.data.file_store import HttpStore
+from loom_mesh.learning.data.urls import redact_url
+
+
+@pytest.fixture
+def server():
+    """It sends `responses` in order, each a status, headers and a body, and records `requests`."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            server.requests.append((self.path, self.headers))
+            status, headers, body = server.responses.pop(0)
+            self.send_response(status)
+            for name, value in ({"Content-Length": len(body)} | headers).items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.requests, server.url = [], f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.shutdown()
+
+
+def read_body(url, path="/file", max_bytes=1000):
+    return b"".join(stream_response(url, path, max_bytes, 30))
 
 
 @pytest.mark.parametrize("prefix", [b"HTTP/1.1 200 OK\r\nName: ", b"HTTP/1.1 200 OK\r\nContent-Length: 9999\r\n\r\n"])
@@ -22,3 +55,74 @@ def test_response_below_the_minimum_rate_times_out(prefix):
         with pytest.raises(ApiError, match="too slow"):
             list(stream_response(f"http://127.0.0.1:{server.getsockname()[1]}", "/", 2**20, 1.0))
         thread.join()
+
+
+def test_deadline_ends_the_wait_for_a_silent_server():
+    with socket.create_server(("127.0.0.1", 0)) as listener, limit_request_time(0.1), pytest.raises(DeadlineError):
+        read_body(f"http://127.0.0.1:{listener.getsockname()[1]}")
+
+
+def test_requests_have_a_user_agent_and_the_query_which_is_never_printed(server, caplog):
+    server.responses = [(400, {"Malformed header": "x"}, b'{"error": "sig=secret is invalid"}')] * 2
+    url = f"{server.url}/prefix/?sig=secret#fragment"
+    with pytest.raises(ApiError, match="prefix/file") as node_failure:
+        read_body(url, "/file?offset=1")
+    with pytest.raises(DataUnavailableError, match="prefix/file") as data_failure:
+        HttpStore(url).read_range("file", 0, 1)
+    assert [target for target, _ in server.requests] == ["/prefix/file?sig=secret&offset=1", "/prefix/file?sig=secret"]
+    assert {headers["User-Agent"] for _, headers in server.requests} == {f"loom-mesh/{__version__}"}
+    assert "secret" not in f"{node_failure.value} {data_failure.value} {caplog.text}"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("GET https://host/a?sig=secret: failed?", "GET https://host/a: failed?"),
+        ("url='http://ada:secret@host:80/a#secret' is", "url='http://host:80/a' is"),
+        ("http://ada:top secret@host/a?sig=secret", "http://host/a"),
+        ("https://host:443/a?user=a@b&sig=secret", "https://..."),
+        ("http://ada:secret?secret@host/a", "http://..."),
+    ],
+)
+def test_redaction_removes_a_query(text, expected):
+    assert redact_url(text) == expected
+
+
+def test_redirect_is_followed_only_within_the_server(server):
+    other_url = "http://127.0.0.1:1/file"
+    server.responses = [(301, {"Location": "/moved"}, b""), (200, {}, b"body"), (302, {"Location": other_url}, b"")]
+    assert read_body(server.url) == b"body"
+    with pytest.raises(ApiError, match=f"redirects to '{other_url}'") as failure:
+        read_body(server.url)
+    assert not failure.value.is_temporary
+    server.responses = [(307, {"Location": "/file"}, b"")] * 10
+    with pytest.raises(ApiError, match="more than 5 redirects"):
+        read_body(server.url)
+
+
+def test_compressed_body_is_decoded_within_the_limit(server):
+    server.responses = [(200, {"Content-Encoding": "gzip"}, gzip.compress(bytes(count))) for count in (1000, 10**7)]
+    assert read_body(server.url) == bytes(1000)
+    with pytest.raises(ApiError, match="exceeds"):
+        read_body(server.url, max_bytes=10**5)
+
+
+def test_truncated_body_is_a_temporary_error(server):
+    server.responses = [(200, {"Content-Length": 100}, b"short")]
+    with pytest.raises(ApiError) as failure:
+        read_body(server.url)
+    assert failure.value.is_temporary
+
+
+def test_busy_node_is_asked_again_after_retry_after(server, monkeypatch):
+    monkeypatch.setattr(http_client, "time", SimpleNamespace(monotonic=time.monotonic, sleep=(delays := []).append))
+    server.responses = [(429, {"Retry-After": 7}, b""), (200, {}, b"body")]
+    assert (read_body(server.url), delays) == (b"body", [7])
+
+
+def test_retry_after_holds_for_all_stores_of_a_mirror(server):
+    server.responses = [(429, {"Retry-After": 60}, b"")] * 2
+    for store in [HttpStore(server.url), HttpStore(server.url)]:
+        with pytest.raises(DataUnavailableError, match="429"):
+            store.read_range("file", 0, 1)
+    assert len(server.requests) == 1

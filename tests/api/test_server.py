@@ -322,3 +322,25 @@ def test_connection_that_arrives_during_the_stop_never_reaches_the_handler(itera
     with socket.socket() as connection:
         asyncio.run(stop_during_request(connection))
     assert not late_requests
+
+
+def test_target_in_absolute_form_is_served(stored_chain, start_api):
+    url = start_api(stored_chain)
+    assert get_json(url, f"{url}/v1/credits?epoch=2")["epoch"] == 2
+    assert send_request(url, url)[0] == 200
+
+
+def test_client_that_expects_status_100_gets_it():
+    async def handle_request(request, resources):
+        return http_server.Response(request.body)
+
+    async def post_body():
+        async with http_server.serve_requests(handle_request, ("127.0.0.1", 0), "--api", allows_post=True) as address:
+            reader, writer = await asyncio.open_connection(*address)
+            with contextlib.closing(writer):
+                writer.write(b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\nExpect: 100-continue\r\n\r\n")
+                assert (await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100")
+                writer.write(b"body")
+                assert (await reader.read()).endswith(b"body")
+
+    asyncio.run(post_body())

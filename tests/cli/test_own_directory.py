@@ -131,3 +131,9 @@ def test_store_stays_local_while_its_node_renames_the_markers(run_loom, monkeypa
     with directory.open_store() as store, use_vote_log(directory, store), monkeypatch.context() as patch:
         patch.setattr(Path, "stat", vote_and_read_status)
         assert first_start.is_local_store(directory, directory.store_path)
+
+
+def test_absent_node_of_the_history_tree_is_no_failed_check(run_loom, skipped_chain, monkeypatch):
+    monkeypatch.setattr(sources, "verify_block_hash", lambda reader, epoch: reader.archive.read_blob(epoch, bytes(32)))
+    result = run_loom("credits", skipped_chain.directory.path)
+    assert (result.exit_status, "--trusted-checkpoint" in result.stderr) == (2, True)

@@ -150,7 +150,7 @@ def test_lying_source_is_named_and_another_is_used(stored_chain, start_api, open
 @pytest.fixture
 def slow_routes(monkeypatch, clock):
     """By a source's URL and a part of a route, the seconds of its response and whether its bytes are false."""
-    routes, send_request = {}, http_client._send_request
+    routes, send_request = {}, http_client._read_body
     monkeypatch.setattr(http_client, "time", clock)
 
     def send_slow_request(url, path, *limits):
@@ -163,7 +163,7 @@ def slow_routes(monkeypatch, clock):
             chunk = data[index * len(data) // 100 : (index + 1) * len(data) // 100]
             yield b"\xff" * len(chunk) if is_false else chunk
 
-    monkeypatch.setattr(http_client, "_send_request", send_slow_request)
+    monkeypatch.setattr(http_client, "_read_body", send_slow_request)
     return routes
 
 

@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api import checkpoint_mirror
-from loom_mesh.api.checkpoint_mirror import CheckpointMirror, publish_checkpoint
+from loom_mesh.api.checkpoint_mirror import INDEX_FILE_NAME, CheckpointMirror
+from loom_mesh.api.mirror_publication import publish_checkpoint
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.sync.catch_up.snapshot_download import SnapshotDownload
+from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.random_scenarios import SMALL_MESH, create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -17,7 +19,7 @@ MESH = replace(SMALL_MESH, snapshot_interval_epochs=16, traffic_fraction=4.5, up
 MIRRORED_EPOCH = 37
 
 
-@pytest.mark.parametrize("fault", [None, "restart", "altered", "missing", "future"])
+@pytest.mark.parametrize("fault", [None, "restart", "altered", "missing", "future", "hanging"])
 def test_newcomer_uses_the_mirror_unless_it_fails(tmp_path, monkeypatch, fault):
     run = RunConfig(model=MODEL, mesh=MESH)
     simulation = Simulation(create_small_config(node_count=4, run=run, checkpoint_bytes=4 * MODEL.parameter_count))
@@ -35,6 +37,17 @@ def test_newcomer_uses_the_mirror_unless_it_fails(tmp_path, monkeypatch, fault):
         path.write_bytes(b"x")
     elif fault == "missing":
         path.unlink()
+    elif fault == "hanging":  # The queue of the first request never runs another job.
+        continue_job, fetch_blobs, requests = VirtualJobRunner._continue_job, CheckpointMirror.fetch_blobs, []
+
+        def record_request(*arguments):
+            requests.append(arguments)
+            yield from fetch_blobs(*arguments)
+
+        monkeypatch.setattr(CheckpointMirror, "fetch_blobs", record_request)
+        monkeypatch.setattr(
+            VirtualJobRunner, "_continue_job", lambda *rest: requests.clear() if requests else continue_job(*rest)
+        )
     peer_epochs, request_chunks = set(), SnapshotDownload.request_chunks
     monkeypatch.setattr(
         SnapshotDownload, "request_chunks", lambda self: (peer_epochs.add(self.epoch), request_chunks(self))
@@ -42,7 +55,7 @@ def test_newcomer_uses_the_mirror_unless_it_fails(tmp_path, monkeypatch, fault):
 
     joiner = simulation.admit_host()
     joiner.process.core.services.sync.weights.mirror = mirror = CheckpointMirror(str(tmp_path), genesis.run_id)
-    first_digest = (tmp_path / f"epoch-{epoch}" / "index").read_bytes()[:32]
+    first_digest = (tmp_path / f"epoch-{epoch}" / INDEX_FILE_NAME).read_bytes()[:32]
     if fault == "restart":
         write_batch = joiner.disk.write_batch
 

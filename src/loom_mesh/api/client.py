@@ -3,7 +3,9 @@
 Only the status and the losses are unverified.
 """
 
+import contextlib
 import tempfile
+import weakref
 from collections.abc import Mapping
 from pathlib import Path
 from types import ModuleType
@@ -72,6 +74,9 @@ class MeshClient:
         """Return a verified checkpoint, by default the node's latest, which never precedes a verified one."""
         if epoch is None:
             epoch = max(self._reader.read_latest_epoch(), self._reader.verified_epoch)
+            # The node may have continued in a successor, whose epochs count from 0 again.
+            served_run_id = fetch_json(self._node.url, "/v1/checkpoints/0", CheckpointView).hash
+            self._check_run_id(served_run_id, self._header.run_id.hex())
         if epoch < 0:
             raise ValueError(f"{epoch=} must not be negative")
         if (entry := self._reader.verify_epoch(epoch)) is None:
@@ -109,10 +114,14 @@ class MeshClient:
     def fetch_model(self, epoch: int | None = None, **options: Any) -> Any:
         """Return the verified checkpoint as a `transformers.LlamaForCausalLM`. `options` go to `from_pretrained`."""
         transformers, json_files = _import_transformers("torch"), self._create_json_files()
-        # Windows cannot delete a file that the model has mapped.
-        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        with contextlib.ExitStack() as cleanup:
+            # Windows cannot delete a file that the model has mapped.
+            directory = cleanup.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True))
             write_model_files(self._fetch_weight_view(epoch), self._header.model, json_files, Path(directory))
-            return transformers.AutoModelForCausalLM.from_pretrained(directory, **options)
+            model = transformers.AutoModelForCausalLM.from_pretrained(directory, **options)
+            if "disk" in (getattr(model, "hf_device_map", None) or {}).values():  # It reads the file on demand.
+                weakref.finalize(model, cleanup.pop_all().close)
+            return model
 
     def fetch_tokenizer(self) -> Any:
         """Return the run's `transformers` tokenizer, verified by the hash of the training data in the genesis."""

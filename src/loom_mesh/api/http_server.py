@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from http import HTTPStatus
@@ -162,6 +163,8 @@ async def _read_request(
             if not isinstance(head, h11.Request) or (method := head.method.decode()) not in methods:
                 cause = "the method is unsupported" if "POST" in methods else "the API is read-only"
                 raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, f"{cause}; use {' or '.join(methods)}")
+            if method == "POST" and connection.they_are_waiting_for_100_continue:
+                writer.write(connection.send(h11.InformationalResponse(status_code=100, reason="Continue", headers=[])))
             while method == "POST" and isinstance(event := await read_event(), h11.Data):
                 body += event.data
                 if len(body) > MAX_REQUEST_BYTES:
@@ -171,7 +174,8 @@ async def _read_request(
     except OSError:
         raise HttpError(HTTPStatus.REQUEST_TIMEOUT, f"no request within {REQUEST_TIMEOUT_SECONDS} seconds") from None
     client_host = (writer.get_extra_info("peername") or ("0.0.0.0",))[0]  # None if the client reset the connection.
-    return Request(method, head.target.decode("ascii"), head.headers, bytes(body), client_host)
+    target = re.sub(r"(?i)\Ahttps?://[^/?]*/?", "/", head.target.decode("ascii"))  # A proxy may send the absolute form.
+    return Request(method, target, head.headers, bytes(body), client_host)
 
 
 async def _write_response(

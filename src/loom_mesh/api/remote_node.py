@@ -12,6 +12,7 @@ from loom_mesh.audit.run_readers import open_run_reader
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.errors import ChainError
+from loom_mesh.filesystem.locks import hold_temporary_lock
 from loom_mesh.learning.data.urls import redact_url
 from loom_mesh.storage.archive import decode_value
 from loom_mesh.storage.files import sync_file
@@ -19,6 +20,7 @@ from loom_mesh.stored_runs.interface import LedgerPage, RemoteSource, RunHeader,
 
 MAX_STATE_BYTES = 256 << 20
 MAX_PROOF_BYTES = 4096
+MAX_HEADER_BYTES = 2**20  # Of a checkpoint, beyond its estimated size.
 WEIGHTS_TIMEOUT_SECONDS = 3600.0  # The node may have to apply or restore many deltas before it sends the first byte.
 REBUILD_BYTES_PER_SECOND = 5e6  # Extends the timeout of a checkpoint by its size.
 
@@ -54,13 +56,26 @@ class RemoteNode(RemoteSource):
         return blob
 
     def download_checkpoint(self, header: RunHeader, epoch: int, weights_root: bytes, path: Path) -> None:
+        """Calls with the same `path` run one at a time, also in different processes."""
         partial_path = path.with_name(f"{path.name}.{weights_root[:8].hex()}.partial")
+        with hold_temporary_lock(path.with_name(f"{path.name}.partial.lock")):
+            for stale_path in path.parent.glob(f"{glob.escape(path.name)}.{'[0-9a-f]' * 16}.partial"):
+                if stale_path != partial_path:
+                    stale_path.unlink()
+            # The bytes of an earlier attempt may be false, which says nothing about this node.
+            for _ in range(1 + partial_path.exists()):
+                if self._complete_file(header, epoch, partial_path) == weights_root:
+                    partial_path.replace(path)
+                    return
+                partial_path.unlink()
+        raise ChainError(epoch, f"the weights do not match weights_root={weights_root.hex()!r}")
+
+    def _complete_file(self, header: RunHeader, epoch: int, path: Path) -> bytes | None:
+        """Append the rest of the checkpoint, and return the root of the file."""
         byte_count = header.checkpoint_bytes
         timeout_seconds = self._timeout_seconds + byte_count / REBUILD_BYTES_PER_SECOND
-        for stale_path in set(path.parent.glob(f"{glob.escape(path.name)}.{'[0-9a-f]' * 16}.partial")) - {partial_path}:
-            stale_path.unlink(missing_ok=True)
         try:
-            with partial_path.open("a+b") as file:
+            with path.open("a+b") as file:
                 route = f"/v1/checkpoints/{epoch}/weights?offset={file.tell()}"
                 with tqdm(
                     desc="download",
@@ -71,19 +86,16 @@ class RemoteNode(RemoteSource):
                     leave=False,
                     disable=None,
                 ) as progress:
-                    for chunk in stream_response(self.url, route, byte_count + 2**20, timeout_seconds):
+                    for chunk in stream_response(self.url, route, byte_count + MAX_HEADER_BYTES, timeout_seconds):
                         progress.update(file.write(chunk))
                 sync_file(file)
                 file.seek(0)
                 index_blobs = build_index_blobs(iter(lambda: file.read(2**20), b""), header.chunk_bytes)
         except ApiError:
-            if not 0 < partial_path.stat().st_size <= byte_count:
-                partial_path.unlink()
+            if not 0 < path.stat().st_size <= byte_count:
+                path.unlink()
             raise
-        if not index_blobs or hash_bytes(index_blobs[-1]) != weights_root:
-            partial_path.unlink()
-            raise ChainError(epoch, f"the weights do not match weights_root={weights_root.hex()!r}")
-        partial_path.replace(path)
+        return hash_bytes(index_blobs[-1]) if index_blobs else None
 
     def _fetch_bytes(self, path: str, max_bytes: int = MAX_STATE_BYTES) -> bytes:
         return b"".join(stream_response(self.url, path, max_bytes, self._timeout_seconds))
@@ -94,5 +106,5 @@ def open_remote_run(url: str) -> RunReader:
     encoded_genesis = bytes(fetch_json(url, "/v1/genesis", msgspec.Raw))
     try:
         return open_run_reader(encoded_genesis, RemoteNode(url))
-    except ValueError as error:
+    except (ValueError, OverflowError) as error:  # The hash of the genesis takes no integer above 64 bits.
         raise ApiError(f"GET {redact_url(url)}/v1/genesis returned an unexpected response: {str(error)!r}") from None

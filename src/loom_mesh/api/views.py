@@ -46,9 +46,9 @@ class LossPoint(Struct, frozen=True):
     loss: float  # Nats per held-out token.
 
 
-class LossesView(Struct, frozen=True):
+class LossesView(Struct, frozen=True, kw_only=True):
     points: list[LossPoint]  # In the order of their epochs.
-    first_available_epoch: int
+    first_available_epoch: int = 0  # Release 0.2.0 does not send it.
     stride_epochs: int
     pending_count: int  # Of the points that the node has yet to evaluate.
     error: str | None  # Why the latest evaluation failed.

@@ -40,7 +40,7 @@ def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = N
             )
         genesis = read_json(path, Genesis)
     elif run_id:
-        genesis = fetch_json(location, "" if location.endswith(".json") else "/v1/genesis", Genesis)
+        genesis = fetch_json(location, "" if redact_url(location).endswith(".json") else "/v1/genesis", Genesis)
     else:
         raise ValueError("--genesis with a URL needs --run-id, because anyone can create a genesis; ask the operator")
     if run_id and genesis.run_id.hex() != run_id:

@@ -2,24 +2,25 @@
 
 import argparse
 import functools
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
-import filelock
 from tqdm import tqdm
 
-from loom_mesh.api.checkpoint_mirror import FILE_BYTES, publish_checkpoint, read_published_epochs
+from loom_mesh.api.checkpoint_mirror import FILE_BYTES
+from loom_mesh.api.mirror_publication import publish_checkpoint, read_own_manifest
 from loom_mesh.audit.run_readers import verify_certified_hashes
 from loom_mesh.cli.formatting import print_fields
 from loom_mesh.cli.options import add_source_options, parse_index, parse_path
 from loom_mesh.cli.sources import open_live_source, select_epoch
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.filesystem.directories import create_directory
+from loom_mesh.filesystem.locks import hold_temporary_lock
 from loom_mesh.storage.archive import read_required_blob
 from loom_mesh.stored_runs.interface import RemoteSource, RunReader
 
-DOWNLOAD_FILE_NAME = ".download"
-LOCK_FILE_NAME = ".lock"
+DOWNLOAD_FILE_NAME = ".checkpoint-download"
+LOCK_FILE_NAME = ".checkpoint-lock"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -35,14 +36,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     directory = arguments.output_directory
     with open_live_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as reader:
-        header = reader.header
-        read_published_epochs(directory, header.run_id)  # It refuses another run before the download.
+        header, ancestor_run_ids = reader.header, reader.genesis.ancestor_run_ids
+        read_own_manifest(directory, header.run_id, ancestor_run_ids)  # It refuses another run before the download.
         epoch = _select_published_epoch(reader, arguments)
         block_hash, root = verify_certified_hashes(reader, epoch)
         create_directory(directory)
-        with filelock.FileLock(directory / LOCK_FILE_NAME):  # Scheduled commands may overlap.
-            buffers = _read_checkpoint(reader, epoch, root, directory / DOWNLOAD_FILE_NAME)
-            publish_checkpoint(directory, header.run_id, epoch, root, header.chunk_bytes, buffers)
+        with hold_temporary_lock(directory / LOCK_FILE_NAME):  # Scheduled commands may overlap.
+            buffers = _read_checkpoint(reader, epoch, root, download_path := directory / DOWNLOAD_FILE_NAME)
+            try:
+                publish_checkpoint(directory, header.run_id, epoch, root, header.chunk_bytes, buffers, ancestor_run_ids)
+            finally:
+                buffers.close()
+                download_path.unlink(missing_ok=True)
+            for path in directory.glob(f"{DOWNLOAD_FILE_NAME}.*"):  # Of a killed command that had a URL as its source.
+                path.unlink()
     checkpoint = f"epoch {epoch}, hash {block_hash.hex()}"
     print_fields([("Run id", header.run_id.hex()), ("Checkpoint", checkpoint), ("Mirror", directory)])
     return 0
@@ -61,11 +68,11 @@ def _select_published_epoch(reader: RunReader, arguments: argparse.Namespace) ->
     return epoch
 
 
-def _read_checkpoint(reader: RunReader, epoch: int, root: bytes, download_path: Path) -> Iterator[bytes]:
+def _read_checkpoint(reader: RunReader, epoch: int, root: bytes, download_path: Path) -> Generator[bytes, None, None]:
     source, header = reader.source, reader.header
     if isinstance(source, RemoteSource):
         source.download_checkpoint(header, epoch, root, download_path)
-        buffers = _read_temporary_file(download_path)
+        buffers = _read_file(download_path)
     else:
         buffers = read_chunks(root, functools.partial(read_required_blob, source, epoch))
     with tqdm(
@@ -76,9 +83,6 @@ def _read_checkpoint(reader: RunReader, epoch: int, root: bytes, download_path: 
             yield buffer
 
 
-def _read_temporary_file(path: Path) -> Iterator[bytes]:
-    try:
-        with path.open("rb") as file:
-            yield from iter(lambda: file.read(FILE_BYTES), b"")
-    finally:
-        path.unlink()
+def _read_file(path: Path) -> Iterator[bytes]:
+    with path.open("rb") as file:
+        yield from iter(lambda: file.read(FILE_BYTES), b"")

@@ -17,7 +17,7 @@ from loom_mesh.cli.formatting import format_duration, print_warning
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.resources import count_workers
 from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
-from loom_mesh.learning.data.urls import is_url, redact_url
+from loom_mesh.learning.data.urls import is_url, join_url, redact_url
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import is_local_store
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
@@ -83,7 +83,9 @@ def _select_checkpoint(reader: RunReader, trusts_store: bool) -> TrustedCheckpoi
         return epoch, block_hash if trusts_store or reader.can_skip_to_epoch(epoch) else verify_block_hash(
             reader, epoch
         )
-    except MissingRecordError:
+    except (MissingBlobError, MissingRecordError) as error:
+        if isinstance(error, MissingBlobError) and not _is_absent(reader, error):
+            raise
         raise FileNotFoundError(
             f"the directory lacks the entries that link {epoch=} to the genesis; use the node's URL or pass "
             f"--trusted-checkpoint, which is {epoch}:{block_hash.hex()} if only your own node wrote the directory"
@@ -101,11 +103,12 @@ def require_live_run(reader: RunReader, location: str) -> LiveReader:
 def open_live_source(
     location: str, run_id: str | None, trusted_checkpoint: TrustedCheckpoint | None = None
 ) -> Iterator[LiveReader]:
-    """If the default run of a directory is of an earlier release, select its successor."""
+    """Of a directory, select the run that its node runs, even if that has no block yet."""
     if not (run_id or is_url(location)):
         with contextlib.ExitStack() as resources:
-            if not isinstance(_open_directory(resources, location, None)[0], LiveReader):
-                run_id = read_run_id(DataDirectory(parse_path(location))).hex()
+            default_run_id = _open_directory(resources, location, None)[0].header.run_id
+        if (current_run_id := read_run_id(DataDirectory(parse_path(location)))) != default_run_id:
+            run_id = current_run_id.hex()
     with open_any_source(location, run_id, trusted_checkpoint) as reader:
         yield require_live_run(reader, location)
 
@@ -147,7 +150,7 @@ def _open_url(url: str, run_id: str | None) -> RunReader:
     """Select `run_id` among the runs that the node's own continues."""
     reader = open_remote_run(url)
     while run_id and reader.header.run_id.hex() != run_id.lower() and (predecessor := reader.header.predecessor):
-        earlier = open_remote_run(f"{url.rstrip('/')}/runs/{predecessor.run_id.hex()}")
+        earlier = open_remote_run(join_url(url, f"/runs/{predecessor.run_id.hex()}"))
         if earlier.header.run_id != predecessor.run_id:
             break
         reader = earlier

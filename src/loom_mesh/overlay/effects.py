@@ -24,6 +24,7 @@ class JobQueue(Enum):
     MERGING = "merging"  # Short jobs on the finalization path.
     STORAGE = "storage"  # Synced writes, for which votes wait.
     SNAPSHOT = "snapshot"
+    MIRROR = "mirror"  # Requests to a mirror of the weights, which may be slow and must delay no other job.
     DATA = "data"  # Downloads of training data ahead of its use.
     AUDIT = "audit"  # At low priority.
     LATE_AUDIT = "late-audit"  # At the priority of training.

@@ -1,6 +1,5 @@
 """Bounded, verified reads of byte ranges from directories and untrusted HTTP mirrors."""
 
-import contextlib
 import functools
 import logging
 import math
@@ -9,13 +8,14 @@ import random
 import re
 import threading
 import time
+import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.learning.data.urls import create_authorization_headers, is_url, redact_url, remove_credentials
+from loom_mesh.learning.data.urls import create_authorization_headers, is_url, join_url, redact_url, remove_credentials
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +24,7 @@ HTTP_TIMEOUT_SECONDS = 20.0
 MIN_HTTP_BYTES_PER_SECOND = 10_000
 MIN_BACKOFF_SECONDS = 0.25
 MAX_BACKOFF_SECONDS = 30.0
-MAX_RETRY_AFTER_SECONDS = 600.0
+MAX_DEMOTION_SECONDS = 600.0
 SLOW_READ_SECONDS = 0.5  # While a mirror's reads average longer, the other mirrors get their turn.
 READ_SAMPLE_WEIGHT = 1 / 8
 RETRY_TIMEOUT_SECONDS = 3.0  # A read starts no further attempt after this time.
@@ -48,6 +48,23 @@ class DirectoryStore:
             return FileRange(file.read(min(length, file_size)), file_size)
 
 
+class _Server:
+    """Holds a `Retry-After` for all stores of one URL: the task, the evaluation and the weights may each open one."""
+
+    def __init__(self) -> None:
+        self._retry_time, self._message = -math.inf, ""
+
+    def postpone_requests(self, seconds: float, message: str) -> None:
+        self._message, self._retry_time = message, max(self._retry_time, time.monotonic() + seconds)
+
+    def check_availability(self) -> None:
+        if (seconds := self._retry_time - time.monotonic()) > 0:
+            raise DataUnavailableError(self._message, seconds, is_temporary=True)
+
+
+_SERVERS = weakref.WeakValueDictionary[str, _Server]()  # By location.
+
+
 class HttpStore:
     """Redirects are not followed, because they would let a mirror send requests into a volunteer's network."""
 
@@ -57,28 +74,31 @@ class HttpStore:
         from loom_mesh.learning.data.http_deadline import DeadlinePool
 
         self.location, self._headers = redact_url(url).rstrip("/"), create_authorization_headers(url)
-        self._path = urlsplit(url).path.rstrip("/")
-        self._pool = DeadlinePool(remove_credentials(url), HTTP_CONNECTION_COUNT, HTTP_TIMEOUT_SECONDS)
-        self._http_error, self._retry_policy = urllib3.exceptions.HTTPError, urllib3.Retry()
+        self._url, self._http_error = remove_credentials(url), urllib3.exceptions.HTTPError
+        self._pool = DeadlinePool(self._url, HTTP_CONNECTION_COUNT, HTTP_TIMEOUT_SECONDS)
+        self._server = _SERVERS.setdefault(self.location, _Server())
 
     def read_range(self, file_name: str, offset: int, length: int) -> FileRange:
+        self._server.check_availability()
         try:
             return self._request_range(quote(file_name), offset, length)
         except (self._http_error, TimeoutError) as error:
-            raise DataUnavailableError(
-                f"cannot read {self.location}/{file_name}: {error}", is_temporary=True
-            ) from error
+            message = f"cannot read {self.location}/{file_name}: {redact_url(str(error))}"
+            raise DataUnavailableError(message, is_temporary=True) from error
 
     def _request_range(self, path: str, offset: int, length: int) -> FileRange:
+        from loom_mesh.learning.data.http_deadline import is_temporary_status, read_retry_after
+
         url, headers = f"{self.location}/{path}", self._headers | {"Range": f"bytes={offset}-{offset + length - 1}"}
         deadline, content = time.monotonic() + HTTP_TIMEOUT_SECONDS, bytearray()
 
         def is_overdue() -> bool:
             return time.monotonic() > deadline + len(content) / MIN_HTTP_BYTES_PER_SECOND
 
-        with self._pool.send_request(f"{self._path}/{path}", headers, is_overdue) as response:
+        with self._pool.send_request(join_url(self._url, f"/{path}"), headers, is_overdue) as response:
             if redirect_url := response.get_redirect_location():
-                raise OSError(f"{url} redirects to {redirect_url[:200]!r}; use the mirror's final URL as the location")
+                target = redact_url(redirect_url).partition("?")[0][:200]
+                raise OSError(f"{url} redirects to {target!r}; use the mirror's final URL as the location")
             size_match = re.fullmatch(r"bytes \S+/([0-9]{1,18})", response.headers.get("Content-Range", ""))
             file_size = int(size_match[1]) if size_match else None
             if response.status == 200:  # HTTP allows it for a range that covers the file.
@@ -86,15 +106,10 @@ class HttpStore:
                 if offset or not 0 < (file_size or 0) <= length:
                     raise OSError(f"{url} ignored the Range header; the mirror must support range requests")
             if response.status not in (200, 206, 416) or file_size is None:
-                error = DataUnavailableError(
-                    f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range",
-                    is_temporary=response.status == 429 or response.status >= 500,
-                )
-                with contextlib.suppress(self._http_error, OverflowError, ValueError):  # Retry-After is malformed.
-                    error.retry_after_seconds = min(
-                        self._retry_policy.get_retry_after(response) or 0, MAX_RETRY_AFTER_SECONDS
-                    )
-                raise error
+                message = f"{url} returned HTTP status {response.status}; expected 206 with a Content-Range"
+                if retry_after_seconds := read_retry_after(response):
+                    self._server.postpone_requests(retry_after_seconds, message)
+                raise DataUnavailableError(message, retry_after_seconds, is_temporary_status(response.status))
             while response.status != 416 and (chunk := response.read1(length - len(content), decode_content=False)):
                 content += chunk
             return FileRange(bytes(content), file_size)
@@ -105,7 +120,7 @@ FileStore = DirectoryStore | HttpStore
 
 def _compute_demotion_end(start_time: float, end_time: float) -> float:
     """A mirror that is slow or times out may take only a tenth of the time that the next one could use."""
-    return end_time + min(9 * (end_time - start_time), MAX_RETRY_AFTER_SECONDS)
+    return end_time + min(9 * (end_time - start_time), MAX_DEMOTION_SECONDS)
 
 
 class _Backoff:
@@ -186,10 +201,10 @@ class ReplicatedStore:
             time.sleep(failure.retry_after_seconds)
 
     def _sort_stores(self) -> list[FileStore]:
-        """A slow mirror precedes one that has failed within `MAX_RETRY_AFTER_SECONDS`, which may time out again."""
+        """A slow mirror precedes one that has failed within `MAX_DEMOTION_SECONDS`, which may time out again."""
         now = time.monotonic()
         has_slow_mirror = any(now < item.slow_end_time for item in self._backoffs.values())
-        failure_seconds = MAX_RETRY_AFTER_SECONDS if has_slow_mirror else 0
+        failure_seconds = MAX_DEMOTION_SECONDS if has_slow_mirror else 0
         ranks = {
             store: (now < item.demotion_end_time, max(now, item.slow_end_time, item.failure_time + failure_seconds))
             for store, item in self._backoffs.items()

@@ -3,13 +3,28 @@
 import contextlib
 import http.client
 import io
+import logging
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
+from urllib.parse import urlsplit
 
 import urllib3
 
+from loom_mesh import __version__
+from loom_mesh.learning.data.urls import redact_url
+
+MAX_RETRY_AFTER_SECONDS = 600.0
+_COMMON_HEADERS = {"User-Agent": f"loom-mesh/{__version__}"}  # Firewalls of CDNs refuse requests without one.
 _IS_OVERDUE: ContextVar[Callable[[], bool]] = ContextVar("is_overdue")
+
+
+def _redact_record(record: logging.LogRecord) -> bool:
+    record.msg, record.args = redact_url(record.getMessage()), ()
+    return True
+
+
+logging.getLogger("urllib3.connection").addFilter(_redact_record)  # Its warning of malformed headers has the URL.
 
 
 class _DeadlineReader(io.RawIOBase):
@@ -50,15 +65,31 @@ class DeadlinePool:
         self._pool = urllib3.connection_from_url(url, maxsize=connection_count, timeout=timeout_seconds, retries=False)
         self._pool.ConnectionCls = type("Connection", (self._pool.ConnectionCls,), {"response_class": DeadlineResponse})
 
+    def close(self) -> None:
+        self._pool.close()
+
     @contextlib.contextmanager
     def send_request(
-        self, path: str, headers: dict[str, str], is_overdue: Callable[[], bool]
+        self, url: str, headers: dict[str, str], is_overdue: Callable[[], bool]
     ) -> Iterator[urllib3.BaseHTTPResponse]:
         """Send a GET request. Reads of the headers and the body time out once `is_overdue` returns True."""
         _IS_OVERDUE.set(is_overdue)
+        parts, headers = urlsplit(url), _COMMON_HEADERS | headers
+        target = (parts.path or "/") + (parts.query and f"?{parts.query}")
         try:
-            response = self._pool.request("GET", path, headers=headers, redirect=False, preload_content=False)
+            response = self._pool.request("GET", target, headers=headers, redirect=False, preload_content=False)
         except Exception as error:  # The header parser raises many types for malformed input.
             raise urllib3.exceptions.HTTPError(error) from error
         with response:
             yield response
+
+
+def is_temporary_status(status: int) -> bool:
+    return status in (http.HTTPStatus.REQUEST_TIMEOUT, http.HTTPStatus.TOO_MANY_REQUESTS) or status >= 500
+
+
+def read_retry_after(response: urllib3.BaseHTTPResponse) -> float:
+    """Return the seconds that the header names, or 0 if it is absent or malformed."""
+    with contextlib.suppress(urllib3.exceptions.HTTPError, OverflowError, ValueError):
+        return min(urllib3.Retry().get_retry_after(response) or 0, MAX_RETRY_AFTER_SECONDS)
+    return 0.0

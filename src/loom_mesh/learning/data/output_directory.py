@@ -9,6 +9,7 @@ from pathlib import Path
 import filelock
 
 from loom_mesh.filesystem.directories import create_directory, sync_directory, sync_tree
+from loom_mesh.filesystem.locks import hold_temporary_lock
 
 _PARTIAL_NAME = ".partial-output"
 
@@ -54,17 +55,16 @@ def create_output_directory(output_directory: Path) -> Iterator[Path]:
 @contextlib.contextmanager
 def _lock_directory(partial_directory: Path, output_directory: Path) -> Iterator[None]:
     create_directory(partial_directory)
-    lock = filelock.FileLock(lock_path := partial_directory / "lock")
     try:
-        lock.acquire(timeout=0)
-    except filelock.Timeout:
-        raise FileExistsError(f"another command is writing output_directory={str(output_directory)!r}") from None
-    try:
-        yield
+        with contextlib.ExitStack() as resources:
+            try:
+                resources.enter_context(hold_temporary_lock(partial_directory / "lock", timeout_seconds=0))
+            except (filelock.Timeout, FileNotFoundError):
+                message = f"another command is writing output_directory={str(output_directory)!r}"
+                raise FileExistsError(message) from None
+            yield
     finally:
-        lock.release()
-        with contextlib.suppress(OSError):  # The next command may already use the directory.
-            lock_path.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):  # Another command uses the directory, or a download in it will resume.
             partial_directory.rmdir()
 
 

@@ -1,10 +1,12 @@
-"""HTTP URLs, whose credentials are sent to the server and never printed."""
+"""HTTP URLs, whose credentials and query are sent to the server and never printed."""
 
 import base64
 import re
 from urllib.parse import unquote_to_bytes, urlsplit
 
 _CREDENTIALS = re.compile(r"(?<=://)[^\n/:]*:(?:(?!://).)*@|(?<![^\s/'=])[^\s/:'=]*:[^\s/]*@|(?<=://)[^\n/]*@")
+_CREDENTIALS_WITH_SPACE = re.compile(r"(?<=://)[^\n/?#]* [^\n/?#]*@")  # They would hide the query from `_QUERY`.
+_QUERY = re.compile(r"""(https?://)([^\s?#]*)[?#](\S*?)(?=['"):;,]*(?:\s|$))""", re.IGNORECASE)
 
 
 def is_url(location: str) -> bool:
@@ -12,8 +14,20 @@ def is_url(location: str) -> bool:
 
 
 def redact_url(text: str) -> str:
-    """Remove whatever may be `user:password@` from every URL in `text`. The result is only for display."""
-    return _CREDENTIALS.sub("", text)
+    """Remove whatever may be `user:password@` or a query from every URL in `text`. The result is only for display."""
+
+    def remove_query(match: re.Match[str]) -> str:
+        """Before an "@", a "?" may be part of a password. After it, the text may be part of a query."""
+        return match[1] + ("..." if "@" in match[3] else match[2])
+
+    return _CREDENTIALS.sub("", _QUERY.sub(remove_query, _CREDENTIALS_WITH_SPACE.sub("", text)))
+
+
+def join_url(url: str, path: str) -> str:
+    """Append `path`, which may have a query, to the path of `url`, and keep the query of `url`."""
+    parts, (path, _, query) = urlsplit(url), path.partition("?")
+    query = "&".join(filter(None, [parts.query, query]))
+    return parts._replace(path=parts.path.rstrip("/") + path, query=query, fragment="").geturl()
 
 
 def remove_credentials(url: str) -> str:
@@ -29,7 +43,7 @@ def create_public_url(url: str) -> str:
     except ValueError:  # Its message may quote the password.
         public_url = url
     if re.search("[@?#]", public_url):
-        address = re.split("[?#]", url.rpartition("@")[2])[0]
+        address = _describe_address(url)
         raise ValueError(f"the URL of {address} has a query, or a password or path that must be percent-encoded")
     return public_url
 
@@ -40,8 +54,12 @@ def create_authorization_headers(url: str) -> dict[str, str]:
         _ = parts.port  # After a "/" in a password, the start of that is taken for the port.
     except ValueError as error:  # Its message may quote the password.
         reason = "a password in it must be percent-encoded, and its port must be a number" if "@" in url else error
-        raise ValueError(f"the URL of {url.rpartition('@')[2]} is invalid: {reason}") from None
+        raise ValueError(f"the URL of {_describe_address(url)} is invalid: {reason}") from None
     if parts.username is None:
         return {}
     credentials = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
     return {"Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
+
+
+def _describe_address(url: str) -> str:
+    return re.split("[?#]", url.rpartition("@")[2])[0]

@@ -3,13 +3,16 @@
 import functools
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from loom_mesh.crypto.blob_tree import parse_index_blob
 from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.interface import Store
 from loom_mesh.sync.downloads import MAX_PENDING_COUNT, Channel
+
+# Upper bounds on the size of a checkpoint, which limit what a mirror may send before its first check.
+_MAX_SNAPSHOT_RATIO = 4  # To the estimate of the storage layout.
+_MAX_HEADER_BYTES = 2**20
 
 
 class SnapshotDownload:
@@ -59,21 +62,30 @@ class SnapshotDownload:
         self._outbox.write_values({}, [blob], handle_synced)
 
 
+class MirrorStep(NamedTuple):
+    blobs: list[bytes]  # Verified.
+    stored_count: int  # Of chunks, once `blobs` are stored.
+    total_count: int
+
+
 class SnapshotMirror(Protocol):
     """Whole checkpoints outside the mesh. It is not trusted."""
 
     @property
     def epochs(self) -> Sequence[int]: ...
 
-    def copy_chunks(self, epoch: int, root: bytes, chunk_bytes: int, store: Store) -> Iterator[tuple[int, int]]:
-        """Store the missing blobs of the tree `root`, and yield the stored and the total number of chunks.
-
-        Each step blocks, and raises OSError or ValueError if the mirror fails.
-        """
+    def fetch_blobs(
+        self, epoch: int, root: bytes, chunk_bytes: int, max_chunk_count: int, has_blob: Callable[[bytes], bool]
+    ) -> Iterator[MirrorStep]:
+        """Yield the missing blobs of the tree `root`. A step blocks, and may raise OSError or ValueError."""
 
 
 class MirrorDownload:
-    """Runs one step of a mirror's download as a job, for each call of `request_chunks`."""
+    """Each call of `request_chunks` starts one job: a request to the mirror, or the write of its response.
+
+    The requests have their own queue, so a slow mirror delays no other snapshot. The writes share the queue of the
+    deletions, and an abandoned download starts none, so no chunk arrives after its tree has been deleted.
+    """
 
     def __init__(
         self,
@@ -85,9 +97,12 @@ class MirrorDownload:
         on_progress: Callable[[], None],
         on_failure: Callable[["MirrorDownload", str], None],
     ) -> None:
-        self._outbox, self._on_progress, self._on_failure = outbox, on_progress, on_failure
+        self._outbox, self._store, self._on_progress, self._on_failure = outbox, archive.store, on_progress, on_failure
         self._chunk_bytes = archive.rules.genesis.plan.chunk_bytes
-        self._steps = mirror.copy_chunks(epoch, root, self._chunk_bytes, archive.store)
+        max_bytes = _MAX_SNAPSHOT_RATIO * archive.layout.snapshot_bytes + _MAX_HEADER_BYTES
+        max_chunk_count = 1 + max_bytes // self._chunk_bytes
+        self._steps = mirror.fetch_blobs(epoch, root, self._chunk_bytes, max_chunk_count, self._store.has_blob)
+        self._unwritten_step: MirrorStep | None = None
         self._is_pending = self._is_complete = False
         self.epoch, self.stored_bytes = epoch, 0
 
@@ -95,22 +110,42 @@ class MirrorDownload:
         return self._is_complete
 
     def request_chunks(self) -> None:
-        if not (self._is_pending or self._is_complete):
-            self._is_pending = True
-            self._outbox.submit_job(JobQueue.SNAPSHOT, self._run_step, self._end_step)
-
-    def _run_step(self) -> tuple[int, int] | str:
-        try:
-            return next(self._steps)
-        except (OSError, ValueError) as error:
-            return str(error)
-
-    def _end_step(self, result: tuple[int, int] | str) -> None:
-        if isinstance(result, str):
-            self._on_failure(self, result)
+        if self._is_pending or self._is_complete:
             return
-        stored_count, total_count = result
-        self._is_pending, self._is_complete = False, stored_count == total_count
-        self.stored_bytes = stored_count * self._chunk_bytes
-        self._outbox.record_event("mirror_progress", epoch=self.epoch, percent=100 * stored_count // total_count)
-        self._on_progress()
+        self._is_pending, step, self._unwritten_step = True, self._unwritten_step, None
+        if step:
+            self._submit_step(JobQueue.SNAPSHOT, functools.partial(self._write_step, step), self._end_write)
+        else:
+            self._submit_step(JobQueue.MIRROR, lambda: next(self._steps), self._end_request)
+
+    def _submit_step(
+        self, queue: JobQueue, job: Callable[[], MirrorStep], on_done: Callable[[MirrorStep], None]
+    ) -> None:
+        def run_job() -> MirrorStep | str:
+            try:
+                return job()
+            except (OSError, ValueError) as error:
+                return str(error)
+
+        def handle_result(result: MirrorStep | str) -> None:
+            if isinstance(result, str):
+                self._on_failure(self, result)
+                return
+            self._is_pending = False
+            on_done(result)
+            self._on_progress()
+
+        self._outbox.submit_job(queue, run_job, handle_result)
+
+    def _end_request(self, step: MirrorStep) -> None:
+        self._unwritten_step = step
+
+    def _write_step(self, step: MirrorStep) -> MirrorStep:
+        self._store.write_batch({}, step.blobs)
+        return step
+
+    def _end_write(self, step: MirrorStep) -> None:
+        self._is_complete = step.stored_count == step.total_count
+        self.stored_bytes = step.stored_count * self._chunk_bytes
+        percent = 100 * step.stored_count // step.total_count
+        self._outbox.record_event("mirror_progress", epoch=self.epoch, percent=percent)
