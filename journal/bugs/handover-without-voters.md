@@ -26,8 +26,10 @@ since its last vote can still finalize that. If no public node stays, a public l
 **The checker** also demanded a handover to a concurrent leaver that restarts seconds before the exit (seed 3153), which no leaver can
 know. It counts that node only 12 epochs after its restart. See [a leaver that returns](returned-leaver.md).
 
-**Open.** After the public nodes have left, a leaver can have no path to a lagging member behind a symmetric NAT (seed 3034). It exits, and the
-latest epochs are then only in the stores of stopped nodes. No message can cross, so the leaver cannot even tell whether that member still runs;
-waiting would make every stop of a whole mesh with such a member hang. The run is paused, and needs one of those stores to resume anyway.
+**Third fix.** After the public nodes had left, a leaver had no path to a lagging member behind a symmetric NAT (seed 3034), so the latest epochs were only in the stores of stopped nodes.
+The last public node now runs a final round, and then waits until those members, or 22 of them, hold all that it hands over. Missed heartbeats exclude none: the first version
+dropped a member that had been suspended for twelve short epochs. The wait shares the limit of 2,048 hops.
 
-**Tests.** `test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too` and the next two in `tests/sync/test_handover.py`.
+**Open.** A member that stays silent for that long looks like a crashed one, and without a limit every stop of such a mesh would hang. The last leaver then warns. The run is paused, and needs one of those stores to resume anyway.
+
+**Tests.** `test_leaver_hands_over_the_latest_epochs_if_their_quorum_leaves_too` and the next three in `tests/sync/test_handover.py`.

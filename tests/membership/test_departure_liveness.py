@@ -87,6 +87,35 @@ def test_leaver_that_the_quorum_needs_votes_until_the_crashed_nodes_are_evicted(
     assert not is_registered(simulation, leaver)
 
 
+@pytest.mark.parametrize(("crash_count", "leaver_count"), [(2, 1), (0, 3)])
+def test_registered_leavers_outlast_an_outage(crash_count, leaver_count):
+    simulation = start_mesh(7)
+    for host in simulation.hosts[:crash_count]:
+        simulation.stop_process(host)
+    assert simulation.run_until(lambda: len(simulation.monitor.latest_state.missed_heartbeats) >= crash_count)
+    leavers, staying = simulation.hosts[crash_count : crash_count + leaver_count], simulation.hosts[3:]
+    for host in staying[:3]:
+        simulation.set_paused(host, True)
+    for host in leavers:
+        simulation.request_leave(host)
+    simulation.advance_time(300)
+    assert all(host.is_running and "its vote" in host.process.core.get_status().leave_wait_reason for host in leavers)
+    for host in staying[:3]:
+        simulation.set_paused(host, False)
+    assert simulation.run_until(lambda: not any(host.is_running for host in leavers))
+    run_epochs(simulation, 4)
+    assert not any(is_registered(simulation, host) for host in leavers)
+
+
+def test_paused_mesh_stops_once_its_nodes_report_that_they_leave():
+    simulation = start_mesh(6)
+    for host in simulation.hosts[:2]:
+        simulation.stop_process(host)
+    for host in simulation.hosts[2:]:
+        simulation.request_leave(host)
+    assert simulation.run_until(lambda: not any(host.is_running for host in simulation.hosts), 300)
+
+
 @pytest.mark.slow
 def test_last_public_node_stays_registered_and_resumes_a_restarted_mesh():
     simulation = start_mesh(8, public_count=2)

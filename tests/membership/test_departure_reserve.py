@@ -4,7 +4,6 @@ import pytest
 
 from loom_mesh.chain.departures import count_deferral_epochs
 from loom_mesh.cli.node import LEAVE_EPOCH_COUNT
-from loom_mesh.membership import leaver
 from loom_mesh.node.participation import compute_departure_reserves
 from loom_mesh.sync.history.handover import Handover
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -60,9 +59,14 @@ def test_unfinished_handover_leaves_no_registered_node_at_the_daily_limit(monkey
 
 
 @pytest.mark.slow
-def test_deferral_by_the_departure_rate_does_not_use_up_the_timeout(monkeypatch):
-    monkeypatch.setattr(leaver, "MAX_DEFERRED_EPOCHS", 6)  # The real value takes a mesh of 240 nodes to exceed.
+@pytest.mark.parametrize("outage_seconds", [0, 300])
+def test_leavers_that_the_departure_rate_defers_outlast_an_outage(outage_seconds):
     simulation = start_mesh(20)
     for host in simulation.hosts[STAYING_COUNT:]:
         simulation.request_leave(host)
+    assert simulation.run_until(lambda: sum(host.is_running for host in simulation.hosts) == 6)
+    for is_paused in (True, False):
+        for host in simulation.hosts[:3]:
+            simulation.set_paused(host, is_paused)
+        simulation.advance_time(outage_seconds * is_paused)
     check_remaining_mesh(simulation)

@@ -22,6 +22,16 @@ def test_two_of_four_nodes_continue_after_the_others_have_left_cleanly(request):
     assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 3)
 
 
+def test_departure_at_the_moment_of_two_crashes_keeps_the_quorum(request):
+    simulation = run_simulation(create_small_config(node_count=7, epoch_count=8, stall_seconds=400))
+    simulation.request_leave(leaver := simulation.hosts[2])
+    assert simulation.run_until(lambda: leaver.process.core.membership.is_leaving)
+    for host in simulation.hosts[:2]:
+        simulation.stop_process(host)
+    expect_failure(request, "the chain applies the departure before it has recorded a miss")
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 16)
+
+
 def test_churn_in_quick_succession_does_not_halt_a_mesh_with_waiting_newcomers(request):
     simulation = run_simulation(create_small_config(node_count=7, epoch_count=3, stall_seconds=400))
     for host in simulation.hosts[:3]:

@@ -14,6 +14,7 @@ from loom_mesh.sync.history import scan as history_scan
 from loom_mesh.sync.history import server as history_server
 from loom_mesh.sync.history.handover import Handover
 from loom_mesh.sync.history.inventory import EpochSet
+from loom_mesh.sync.history.repair import History
 from loom_mesh.sync.service import SyncService
 from loom_mesh.testbed.simulator.custody_checker import RETURN_NOTICE_EPOCHS
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -130,7 +131,8 @@ def test_last_public_node_exits_after_the_leavers_behind_nat(monkeypatch):
     assert "custody" not in list_invariants(simulation)
 
 
-def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(request):
+@pytest.mark.parametrize("pause_seconds", [60, None])
+def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(request, pause_seconds):
     config = create_small_config(node_count=4, outbound_only_fraction=0.75, symmetric_nat_fraction=1 / 3)
     simulation = Simulation(config)
     (lagging_host,) = (host for host in simulation.hosts if host.link.addressing.is_symmetric)
@@ -140,12 +142,46 @@ def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(reques
     *others, last = sorted(
         set(simulation.hosts) - {lagging_host}, key=lambda host: (host.link.is_outbound_only, host.index)
     )
-    assert stop_hosts(simulation, others)
+    stop_hosts(simulation, others, pause_seconds or 1200)
     simulation.set_paused(lagging_host, False)
+    assert simulation.run_until(lambda: not any(host.is_running for host in others))
     stop_hosts(simulation, [last], timeout_seconds=600)
-    reason = "without a public node, no path joins the two, and the leaver exits"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    if pause_seconds is None:
+        reason = "the member is silent until the last public node's timeout, as a crashed one is"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert "custody" not in list_invariants(simulation)
+
+
+def start_finished_mesh(node_count):
+    simulation = start_mesh(OLD_EPOCHS[-1], node_count, final_epoch=OLD_EPOCHS[-1] + 24)
+    return simulation, lambda: all(host.process.core.tip.state.is_finished for host in simulation.hosts)
+
+
+@pytest.mark.slow
+def test_leaver_of_a_finished_run_asks_a_holder_again_after_a_long_silence(monkeypatch):
+    simulation, is_finished = start_finished_mesh(4)
+    admit_newcomers(monkeypatch, simulation, count=2)
+    monkeypatch.setattr(History, "request_handover", lambda *arguments: None)
+    assert simulation.run_until(is_finished)
+    simulation.stop_process(holder := simulation.hosts[0])
+    assert not stop_hosts(simulation, simulation.hosts[3:4], timeout_seconds=300)
+    simulation.start_process(holder)
+    assert stop_hosts(simulation, simulation.hosts[3:4], timeout_seconds=300)
+
+
+@pytest.mark.parametrize(("outage_seconds", "holder_count"), [(12, 2), (300, 1)])
+def test_leaver_of_a_finished_run_reports_the_holders_that_silence_has_cost(outage_seconds, holder_count):
+    simulation, is_finished = start_finished_mesh(4)
+    assert simulation.run_until(is_finished)
+    *silent_hosts, _, leaver = simulation.hosts
+    for host in silent_hosts:
+        simulation.set_paused(host, True)
+    stop_hosts(simulation, [leaver], outage_seconds)
+    for host in silent_hosts:
+        simulation.set_paused(host, False)
+    assert simulation.run_until(lambda: not leaver.is_running)
+    *_, fields = (event.fields for event in simulation.monitor.records.events if event.name == "handed_over")
+    assert (fields["holder_count"], fields.get("expected_count")) == (holder_count, 2)
 
 
 @pytest.mark.slow

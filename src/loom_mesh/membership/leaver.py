@@ -1,9 +1,13 @@
-"""Takes this node out of the registry, and decides when it may exit."""
+"""Takes this node out of the registry, and decides when it may exit.
+
+No timeout releases a registered leaver, because a stalled run may need its vote to resume, and silence does not show
+whether it does. Only the chain releases it, or the reports of the other nodes that the whole mesh is stopping.
+"""
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, count_deferral_epochs, select_departures
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
 from loom_mesh.chain.records import (
     Departure,
 )
@@ -15,10 +19,8 @@ from loom_mesh.membership.registration import (
 )
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.progress import Progress
 from loom_mesh.overlay.timers import Timers
-
-# A leaver that is deferred for longer than this plus `count_deferral_epochs` stops, and stays registered.
-MAX_DEFERRED_EPOCHS = 48
 
 
 class TrainingEnded(Effect):
@@ -49,8 +51,7 @@ class Leaver:
         self.is_leaving = self.has_left = False
         self.is_released = False  # The registry no longer needs this node.
         self._join_expiry_epoch = -1  # Up to this epoch, an operation that this node has sent can still register it.
-        self._departure_epochs: set[int] = set()  # Those in which this node was registered and due to depart.
-        self._max_deferred_epochs = MAX_DEFERRED_EPOCHS
+        self._leaver_epochs: dict[int, int] = {}  # By node id, the tip's epoch when that node last reported leaving.
         self._staying_count = 0  # Of the registered nodes, while this one leaves.
 
     def handle_finalization(self, local: LocalState) -> None:
@@ -65,21 +66,32 @@ class Leaver:
         if state.find_node_id(self._local.key.transport_key) not in state.registry:
             self._join_expiry_epoch = state.epoch + RECENT_EPOCH_COUNT
 
+    def record_intent(self, transport_key: bytes, is_leaving: bool) -> None:
+        """A peer has reported whether it leaves."""
+        state = self._local.state
+        if (node_id := state.find_node_id(transport_key)) is None:
+            return
+        if is_leaving:
+            self._leaver_epochs[node_id] = state.epoch
+        else:
+            self._leaver_epochs.pop(node_id, None)
+
     def leave_mesh(self) -> None:
         """`has_left` becomes true once the registry without this node has finalized a block, and its credit is final.
 
-        It also does if the chain stalls. Credit periods do not expire then, so the node can claim them after a restart.
+        A released node does not await its credit in a stalled chain. None expires, so it can claim it after a restart.
         """
         state, self.is_leaving = self._local.state, True
-        registry_size = max(len(state.registry), len(state.candidates.nodes))
-        self._max_deferred_epochs = MAX_DEFERRED_EPOCHS + count_deferral_epochs(registry_size)
-        can_shrink = len(state.registry) > MIN_REGISTRY_SIZE or (self._predict_departure().removed)
-        self.is_released = self._is_removed() or (self._local.node_id in state.registry and not can_shrink)
+        self.is_released = self._is_removed() or (self._local.node_id in state.registry and not self._can_shrink())
         self._staying_count = len(set(state.registry) - {self._local.node_id})
         self._continue_leaving()
 
     def explain_departure_wait(self) -> str | None:
-        if not (self.is_leaving and self._is_needed_for_quorum()):
+        if not self.is_leaving or self.has_left or self._local.state.is_finished:
+            return None
+        if self._local.progress.get_state() == Progress.PAUSED and self._must_stay():
+            return "it is still registered, and the paused run may need its vote to resume"
+        if not self._is_needed_for_quorum():
             return None
         if not (
             self._local.state.missed_heartbeats or set(self._local.state.registry) & self._local.state.banned.keys()
@@ -101,6 +113,24 @@ class Leaver:
     def _is_needed_for_quorum(self) -> bool:
         return self._local.node_id in self._local.state.registry and not any(self._predict_departure())
 
+    def _can_shrink(self) -> bool:
+        return len(self._local.state.registry) > MIN_REGISTRY_SIZE or bool(self._predict_departure().removed)
+
+    def _must_stay(self) -> bool:
+        local, state = self._local, self._local.state
+        if self.is_released or local.node_id not in state.registry or not self._can_shrink():
+            return False
+        # A leaver that restarts cancels its departure with a Presence.
+        leavers = (node for node, epoch in self._leaver_epochs.items() if state.accounts[node].presence_epoch < epoch)
+        staying = set(state.registry).difference(leavers, state.retained_leavers, [local.node_id])
+        return len(staying) >= compute_quorum(MIN_REGISTRY_SIZE)
+
+    def _handle_stall(self) -> None:
+        if self._must_stay():
+            self._timers.schedule("leave", self._local.timing.epoch_seconds, self._handle_stall)
+        else:
+            self._finish_leaving()
+
     def _is_removed(self) -> bool:
         state = self._local.state
         return self._local.node_id not in state.registry and state.epoch > self._join_expiry_epoch
@@ -118,13 +148,11 @@ class Leaver:
             return
         timeout = max(0, local.progress.pause_seconds - local.progress.count_idle_seconds())
         self._timers.cancel("leave")
-        self._timers.schedule("leave", timeout, self._finish_leaving)
+        self._timers.schedule("leave", timeout, self._handle_stall)
         self.is_released |= self._is_removed() or local.node_id in state.retained_leavers
         self._staying_count = min(self._staying_count, len(state.registry) - len(state.retained_leavers))
         if self.is_released or local.node_id not in state.registry:
             return
-        self._departure_epochs.add(state.epoch)
-        self.is_released = len(self._departure_epochs) > self._max_deferred_epochs
         index = state.registry.index(local.node_id)
         self._send_departure(list_departure_collectors(state.assignments[-1], index), create_departure(local, index))
 

@@ -17,7 +17,7 @@ from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.catch_up.ledger import LedgerAdvanced
 from loom_mesh.sync.catch_up.weights import SnapshotLoaded
-from loom_mesh.sync.history.handover import HandoverChanged, VotingEnded
+from loom_mesh.sync.history.handover import HandoverChanged, IntentReported, VotingEnded
 from loom_mesh.sync.recency.effects import TipConfirmed
 
 MAX_TICK_SECONDS = 20
@@ -40,6 +40,7 @@ class Lifecycle:
         services.effects.subscribe(TipConfirmed, self._handle_confirmation)
         services.effects.subscribe(HandoverChanged, self._continue_departure)
         services.effects.subscribe(DepartureEnded, self._continue_departure)
+        services.effects.subscribe(IntentReported, self._record_peer_intent)
         services.effects.subscribe(VotingEnded, lambda _: services.votes.stop_signing())
 
     def start(self) -> None:
@@ -64,6 +65,9 @@ class Lifecycle:
     def cancel_jobs(self) -> None:
         self._services.trainer.stop()
         self._services.auditor.stop()
+
+    def _record_peer_intent(self, effect: IntentReported) -> None:
+        self._services.membership.record_peer_intent(effect.peer, effect.is_leaving)
 
     def _continue_departure(self, _: HandoverChanged | DepartureEnded) -> None:
         if reason := self._services.sync.explain_handover_wait():

@@ -330,6 +330,12 @@ class _NodeProcess:
             logger.warning("%s; the node casts no vote until a retry succeeds", fields["reason"])
         if name == "handed_over" and not fields["holder_count"]:
             logger.warning("no remaining node has confirmed that it holds this node's epochs; keep the data directory")
+        elif name == "handed_over" and fields["holder_count"] != fields["expected_count"]:
+            logger.warning(
+                "only %s of %s expected nodes confirm that they hold this node's epochs; keep the data directory",
+                fields["holder_count"],
+                fields["expected_count"],
+            )
         if name == "late_proofs_kept":
             logger.warning("no remaining node has confirmed this node's late proofs of credit; keep the data directory")
         if name == "fork_detected":

@@ -7,6 +7,8 @@ The chain grows during the departure. Unless a quorum that holds those later epo
 and hands them over in a final round.
 
 Epochs that a large part of the registry holds need no queries. The leaver checks that again once it is deregistered.
+
+A member behind a symmetric NAT has no source once the last public node has exited, so that node hands over to it too.
 """
 
 import functools
@@ -16,7 +18,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
-from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.network.budget import TrafficBudget
@@ -52,6 +54,7 @@ FINAL_HOLDER_COUNT = 2  # A majority of the smallest mesh that can continue with
 CHECK_REASON = "it checks that the remaining nodes hold its finalized epochs"
 MAX_RELAY_WAIT_HOPS = 2048  # Any member can pose as a leaver that never exits.
 RELAY_REASON = "no public node stays, and leavers behind NAT still need one"
+ISOLATION_REASON = "no public node stays, and members behind a symmetric NAT can fetch its epochs from no other node"
 
 
 class HandoverChanged(Effect):
@@ -60,6 +63,12 @@ class HandoverChanged(Effect):
 
 class VotingEnded(Effect):
     """This node must sign nothing more, so that its final round covers every epoch that it has helped to finalize."""
+
+
+@dataclass(frozen=True)
+class IntentReported(Effect):
+    peer: bytes
+    is_leaving: bool
 
 
 @dataclass
@@ -102,11 +111,13 @@ class Handover:
         self._successors: defaultdict[bytes, _Successor] = defaultdict(_Successor)
         self._earlier_leavers: dict[bytes, None] = {}  # They may have returned since.
         self._ranks: dict[tuple[bytes, int], float] = {}
+        self._selected = EpochSet()  # All that the rounds so far hand over.
         self._pending = EpochSet()  # Held by this node, and by too few others.
         self._deferred = EpochSet()  # Held by this node, and by many voters that may yet leave.
         self._window_index = self._new_peer_count = 0
         self._end_epoch, self._round_epochs = 0, MIN_ROUND_EPOCHS  # The rounds so far cover the epochs before it.
         self._verification_count = self._holder_count = 0
+        self._expected_count = 0  # What `_holder_count` would be if the silent peers of a stalled run had answered.
         self._is_searching = self.is_started = False
         self._departure_time: float | None = None  # Since then, only the handover keeps this node running.
         self._last_vote_epoch: int | None = None  # Set by the first final round.
@@ -114,11 +125,11 @@ class Handover:
         self.wait_reason: str | None = None
 
     def handle_finalization(self, local: LocalState) -> None:
-        """A leaver that has found almost no holder repeats the handover if nodes join or return before it exits."""
+        """A leaver that has found too few holders repeats the handover if nodes join or return before it exits."""
         self.local = local
         if self.is_started and self._holder_count < replicas.MIN_HOLDER_COUNT:
             self._recheck_leavers()
-        is_provisional = self.is_started and self.wait_reason is None and self._holder_count < FINAL_HOLDER_COUNT
+        is_provisional = self.is_started and self.wait_reason is None and self._has_too_few_holders()
         if is_provisional and self._select_candidates()[1] > self._holder_count:
             self._set_wait_reason(CHECK_REASON)
             self._restart_rounds()
@@ -136,6 +147,9 @@ class Handover:
         self._check_exit()
 
     def handle_message(self, peer: bytes, message: CustodyMessage) -> None:
+        self._outbox.emit(IntentReported(peer, message.is_leaving))
+        if not message.is_leaving:
+            self._earlier_leavers.pop(peer, None)
         if not self.is_started:
             if message.is_leaving:
                 insert_bounded(self._earlier_leavers, peer, None, MAX_KNOWN_LEAVER_COUNT)
@@ -151,6 +165,9 @@ class Handover:
             interval_epochs = max(QUERY_INTERVAL_EPOCHS, leaver_count / LEAVERS_PER_EPOCH)
             successor.next_query_time = self._outbox.time() + interval_epochs * timing.epoch_seconds
         self._timers.schedule("check", timing.hop_seconds / 2, self._check_custody)
+
+    def _has_too_few_holders(self) -> bool:
+        return self._holder_count < max(FINAL_HOLDER_COUNT, self._expected_count)
 
     def _recheck_leavers(self) -> None:
         epoch, successors = self.local.state.epoch, self._successors
@@ -180,15 +197,41 @@ class Handover:
         if self._departure_time is None or last_epoch < self._end_epoch:
             return False
         holder_count = sum(account.presence_epoch < self._end_epoch for account in self._list_staying_accounts())
-        return holder_count < compute_quorum(len(state.registry)) or self._is_stalled()
+        has_quorum = holder_count >= compute_quorum(len(state.registry))
+        return not has_quorum or self._is_stalled() or bool(self._list_isolated_members())
+
+    def _is_last_relay(self) -> bool:
+        """Return whether this node is public, no public node stays, and its wait for the others has not timed out."""
+        timeout = MAX_RELAY_WAIT_HOPS * self.local.timing.hop_seconds
+        return (
+            self._departure_time is not None
+            and self._outbox.time() <= self._departure_time + timeout
+            and self._is_public(self.local.key.transport_key)
+            and not any(is_public(item.profile.reachability) for item in self._list_staying_accounts())
+        )
+
+    def _list_isolated_members(self) -> list[bytes]:
+        """Return those that can connect to no node after this one's exit. Missed heartbeats exclude none."""
+        if not self._is_last_relay():
+            return []
+        entries = self._ledger.state.peer_table.entries
+        return [
+            peer
+            for peer in self._list_peers()
+            if peer in entries
+            and not can_connect(entries[peer].reachability, entries[peer].reachability)
+            and not (self._successors[peer].is_leaving or (peer in self._earlier_leavers and self._is_silent(peer)))
+        ]
+
+    def _find_isolated_gaps(self, members: list[bytes]) -> EpochSet:
+        """Return the epochs that too few of the isolated `members` hold."""
+        reports, epochs = (self._successors[peer].held for peer in members), self._selected
+        return epochs - _find_common_epochs(reports, epochs, min(len(members), replicas.MIN_HOLDER_COUNT))
 
     def _list_dependent_leavers(self) -> list[bytes]:
         """Return the running leavers behind NAT, if only leaving public nodes connect them to the members that stay."""
         hop_seconds, now = self.local.timing.hop_seconds, self._outbox.time()
-        if self._departure_time is None or now > self._departure_time + MAX_RELAY_WAIT_HOPS * hop_seconds:
-            return []
-        is_relay = self._is_public(self.local.key.transport_key)
-        if not is_relay or any(is_public(item.profile.reachability) for item in self._list_staying_accounts()):
+        if not self._is_last_relay():
             return []
         return [
             peer
@@ -203,7 +246,10 @@ class Handover:
 
     def _check_exit(self) -> None:
         is_done = self.wait_reason is None and self._departure_time is not None
-        if is_done and self._has_remaining_duty() and self._select_candidates()[0]:
+        if is_done and (
+            (self._has_remaining_duty() and self._select_candidates()[0])
+            or self._find_isolated_gaps(self._list_isolated_members())
+        ):
             self._set_wait_reason(CHECK_REASON)
             self._check_custody()
 
@@ -249,6 +295,7 @@ class Handover:
             if segment.deltas or replicas.is_replica(state, self._holder.find_seed(state), start):
                 self._pending |= segment
         self._pending |= held & EpochSet(entries=1)
+        self._selected |= self._pending
         for successor in self._successors.values():
             successor.has_answered, successor.next_query_time = False, -math.inf
         self._is_searching = False
@@ -267,10 +314,13 @@ class Handover:
         """Return the peers that remain, and how many of them must hold each epoch."""
         peers = self._list_peers()
         candidates = list(filter(self._is_candidate, peers))
+        return candidates, self._count_holders(len(candidates), len(peers))
+
+    def _count_holders(self, candidate_count: int, peer_count: int) -> int:
         # A node behind a symmetric NAT can ask only the public nodes, which are a sample of the replicas.
-        reachable_share = min(1, len(peers) / max(1, len(self._ledger.state.registry) - 1))
-        holder_count = bool(candidates) * (len(candidates) // 2 + 1)
-        return candidates, min(holder_count, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
+        reachable_share = min(1, peer_count / max(1, len(self._ledger.state.registry) - 1))
+        majority = bool(candidate_count) * (candidate_count // 2 + 1)
+        return min(majority, math.ceil(reachable_share * replicas.MIN_HOLDER_COUNT))
 
     def _check_custody(self) -> None:
         if self.wait_reason is None:
@@ -279,18 +329,21 @@ class Handover:
         if self._is_searching:
             return
         candidates, holder_count = self._select_candidates()
-        if self._has_checked and self._holder_count < min(holder_count, FINAL_HOLDER_COUNT):
+        if self._has_checked and self._has_too_few_holders() and self._holder_count < holder_count:
             self._restart_rounds()
             return
         self._holder_count, self._has_checked, timing = holder_count, True, self.local.timing
+        peers, isolated = self._list_peers(), self._list_isolated_members()
+        self._expected_count = self._count_holders(sum(map(self._may_stay, peers)), len(peers))
         reports = (self._successors[peer].held for peer in candidates)
         epochs = self._pending | self._deferred
         self._pending = self._select_scarce(epochs)
         self._deferred = epochs - self._pending
         self._pending -= _find_common_epochs(reports, self._pending, holder_count)
         if self._pending:
-            self._send_queries(candidates, holder_count)
-            self._timers.schedule("check", RETRY_HOPS * timing.hop_seconds, self._check_custody)
+            # A peer that is no candidate because of its silence may return, and can only answer a query.
+            staying = [peer for peer in peers if not self._successors[peer].is_leaving]
+            self._send_queries(self._pending, staying, holder_count)
             self._timers.schedule("verify", VERIFICATION_INTERVAL_EPOCHS * timing.epoch_seconds, self._verify_segment)
             if sum(self._successors[peer].has_answered for peer in candidates) >= holder_count:
                 self._set_wait_reason("too few of the remaining nodes hold its finalized epochs, and they fetch them")
@@ -299,11 +352,16 @@ class Handover:
             self._start_round()
         elif candidates and (leavers := self._list_dependent_leavers()):
             self._await_leavers(leavers)
-        elif candidates and self._needs_final_round():
+        elif (candidates or isolated) and self._needs_final_round():
             self._start_final_round()
+        elif gaps := self._find_isolated_gaps(isolated):
+            self._send_queries(gaps, isolated, min(len(isolated), replicas.MIN_HOLDER_COUNT))
+            self._set_wait_reason(ISOLATION_REASON)
         else:
             self._timers.cancel("verify")
-            self._outbox.record_event("handed_over", epoch=self._end_epoch - 1, holder_count=holder_count)
+            self._outbox.record_event(
+                "handed_over", epoch=self._end_epoch - 1, holder_count=holder_count, expected_count=self._expected_count
+            )
             self._set_wait_reason(None)
 
     def _set_wait_reason(self, reason: str | None) -> None:
@@ -315,21 +373,26 @@ class Handover:
         """Return whether no eviction will remove a silent peer."""
         return self.local.progress.get_state() == Progress.PAUSED or self.local.state.is_finished
 
-    def _is_silent(self, peer: bytes) -> bool:
+    def _is_silent(self, peer: bytes, grace_seconds: float = 0) -> bool:
         successor, timing = self._successors[peer], self.local.timing
         timeout = (
             SILENCE_HOPS * timing.hop_seconds + successor.has_ever_answered * SILENCE_EPOCHS * timing.epoch_seconds
         )
-        return self._outbox.time() - successor.unanswered_time > timeout
+        return self._outbox.time() - successor.unanswered_time > timeout + grace_seconds
 
     def _is_candidate(self, peer: bytes) -> bool:
+        """No block shows which peers of a stalled run have stopped, so only there a long silence excludes one."""
+        is_lost = self._is_stalled() and self._is_silent(peer, self.local.progress.pause_seconds)
+        return self._may_stay(peer) and not is_lost
+
+    def _may_stay(self, peer: bytes) -> bool:
         """Silence alone excludes no peer, since its traffic window may be full."""
         if self._successors[peer].is_leaving or not self._is_silent(peer):
             return not self._successors[peer].is_leaving
         state = self._ledger.state
         node_id = state.find_node_id(peer)
         is_absent = node_id is None or state.missed_heartbeats.get(node_id, 0) >= EVICTION_MISS_COUNT
-        return not (is_absent or peer in self._earlier_leavers or self._is_stalled())
+        return not (is_absent or peer in self._earlier_leavers)
 
     def _get_rank(self, start: int, peer: bytes) -> float:
         if (seed := self._find_seed(peer), start) not in self._ranks:
@@ -339,11 +402,12 @@ class Handover:
     def _find_seed(self, peer: bytes) -> bytes:
         return replicas.find_seed(self._ledger.state, peer)
 
-    def _send_queries(self, candidates: list[bytes], holder_count: int) -> None:
+    def _send_queries(self, epochs: EpochSet, candidates: list[bytes], holder_count: int) -> None:
         now, timing = self._outbox.time(), self.local.timing
+        self._timers.schedule("check", RETRY_HOPS * timing.hop_seconds, self._check_custody)
         is_overdue = self._verification_count >= OVERDUE_VERIFICATION_COUNT
         queried: defaultdict[bytes, EpochSet] = defaultdict(EpochSet)
-        for start, segment in self._list_segments(self._pending):
+        for start, segment in self._list_segments(epochs):
             possible_count = responsive_count = -EXTRA_QUERY_COUNT
             for peer in sorted(candidates, key=functools.partial(self._get_rank, start)):
                 if possible_count >= holder_count or responsive_count >= SUCCESSORS_PER_HOLDER * holder_count:
@@ -382,6 +446,7 @@ class Handover:
 
         def drop_corrupt_epochs(segment: EpochSet, intact: EpochSet) -> None:
             self._pending -= segment - intact
+            self._selected -= segment - intact
 
         if segments := self._list_segments(self._pending):
             _, segment = segments[self._verification_count % len(segments)]
