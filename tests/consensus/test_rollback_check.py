@@ -1,6 +1,7 @@
 """A snapshot of a whole disk leaves no local trace, so each start asks peers before it signs."""
 
 import copy
+from collections import Counter
 
 import msgspec
 import pytest
@@ -8,9 +9,10 @@ import pytest
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.consensus.voter import Voter
+from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, SignatureReport, SignedVote
-from loom_mesh.node.rollback_check import RollbackCheck
+from loom_mesh.node.rollback_check import RollbackCheck, _select_polled_peers
 from loom_mesh.node.vote_store import NONCE_KEY
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -67,7 +69,9 @@ def pause_after_snapshot(seed):
     simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
     consensus = simulation.hosts[0].process.core.consensus
-    host, *others = (host for host in simulation.hosts if host.index not in consensus.list_vote_aggregators(0))
+    host, *others = (
+        host for host in simulation.hosts if host.index not in consensus.list_vote_candidates(Kind.PREPARE, 0)[:2]
+    )
     take_snapshots([host])
     assert host.process.core.consensus.instance.log.prepared_view == -1
     for other in others[:3]:
@@ -85,6 +89,93 @@ def test_node_signs_only_if_its_log_covers_the_votes_that_aggregators_hold(disk,
     core = host.process.core
     may_sign = simulation.run_until(lambda: core.consensus.instance and core.consensus.instance.voter.may_sign, 60)
     assert core.ledger.is_caught_up and may_sign == core.services.votes.has_log() == (disk == "intact")
+
+
+def assert_discards_log(simulation, host):
+    simulation.restart_process(host, "old")
+    core = host.process.core
+    assert not simulation.run_until(lambda: core.signing.may_sign(core.tip.state.epoch + 1), 120)
+    assert core.ledger.is_caught_up and not core.services.votes.has_log()
+
+
+def pause_with_crashes(seed, select_crashed_ids, **settings):
+    """Return a mesh, and a host that has voted since its snapshot, after others had crashed."""
+    simulation = Simulation(create_small_config(seed=seed, training_seconds=20, **settings))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    host, crashed_ids = select_crashed_ids(simulation)
+    take_snapshots([host])
+    for node_id in crashed_ids:
+        simulation.stop_process(simulation.hosts[node_id])
+    simulation.advance_time(120)
+    assert host.process.core.consensus.instance.log.prepared_view >= 0 and simulation.monitor.latest_state.epoch == 4
+    return simulation, host
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("node_count", "crash_count"), [(5, 2), (16, 6)])
+def test_restored_node_asks_the_substitutes_of_crashed_aggregators(node_count, crash_count, seed):
+    def select_crashed_ids(simulation):
+        candidates = simulation.hosts[0].process.core.consensus.list_vote_candidates(Kind.PREPARE, 0)
+        return simulation.hosts[0], candidates[:crash_count]
+
+    assert_discards_log(*pause_with_crashes(seed, select_crashed_ids, node_count=node_count))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_restored_node_does_not_take_the_silence_of_its_peers_for_consent(seed, monkeypatch):
+    simulation, host = pause_after_snapshot(seed)
+    answer_query, end_time = RollbackCheck.handle_report, simulation.scheduler.now + 40
+    monkeypatch.setattr(
+        RollbackCheck, "handle_report", lambda *values: simulation.scheduler.now > end_time and answer_query(*values)
+    )
+    assert_discards_log(simulation, host)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_aggregators_with_full_windows_report_signatures(seed):
+    simulation, host = pause_after_snapshot(seed)
+    for other in simulation.hosts:
+        endpoint = other.process.endpoint
+        if other.index in host.process.core.consensus.list_vote_candidates(Kind.PREPARE, 0)[:2]:
+            endpoint.sent_bytes += endpoint.budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    assert_discards_log(simulation, host)
+
+
+def test_restored_node_asks_the_aggregators_of_its_commit_vote():
+    simulation = Simulation(create_small_config(node_count=16, training_seconds=20))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    host, *others = simulation.hosts
+    for other in others:
+        other.process.core.consensus.instance.voter.cast_commit_vote = lambda *_: None
+    instance, votes = host.process.core.consensus.instance, host.process.core.services.votes
+    assert simulation.run_until(lambda: instance._get_aggregation(Kind.PREPARE, 0).has_voted)
+    take_snapshots([host])
+    assert not votes.get_log(5).lock and simulation.run_until(lambda: votes.get_log(5).lock)
+    simulation.advance_time(1)
+    assert_discards_log(simulation, host)
+
+
+def test_restored_sole_public_node_asks_the_members_behind_nat():
+    simulation = Simulation(create_small_config(node_count=5, training_seconds=20, outbound_only_fraction=0.8))
+    (host,) = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    core = host.process.core
+    assert simulation.run_until(lambda: core.tip.state.epoch > 3 and core.consensus.instance)
+    take_snapshots([host])
+    simulation.stop_process(simulation.hosts[-1])  # The lock then needs this node's vote.
+    instance = core.consensus.instance
+    instance.voter.cast_commit_vote = lambda *_: None
+    assert simulation.run_until(lambda: instance.log.lock)
+    simulation.advance_time(1)
+    assert_discards_log(simulation, host)
+
+
+@pytest.mark.parametrize(("node_count", "outbound_only_fraction"), [(60, 0.8), (60, 0.95), (100, 0)])
+def test_two_public_nodes_ask_each_member_after_a_restart_of_all(node_count, outbound_only_fraction):
+    simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=outbound_only_fraction))
+    public_hosts = [host for host in simulation.hosts if not host.link.is_outbound_only]
+    counts = Counter(peer for host in public_hosts for peer in _select_polled_peers(host.process.core.local, []))
+    counts.update(Peer(host.settings.key.transport_key) for host in public_hosts)
+    assert len(counts) == node_count and min(counts.values()) >= 2
 
 
 def test_forged_report_does_not_discard_a_vote_log(monkeypatch):
@@ -111,7 +202,7 @@ def test_member_that_joined_after_the_snapshot_can_prove_the_rollback():
     core, peer = hosts[0].process.core, Peer(later_core.local.key.transport_key)
     assert simulation.run_until(lambda: core.signing.is_checking_rollback)
     certificate = simulation.monitor.chain[core.tip.state.epoch + 1].entry.certificate
-    for message in (later_core.services.tickets._proof, Poll(1, 8), certificate):
+    for message in (later_core.services.tickets._proof, Poll(1, 8), SignatureReport(0, (), 8, False, certificate)):
         core.handle_message(peer, msgspec.msgpack.encode(message))
     assert not simulation.run_until(lambda: list_forks(simulation), 120)
 
@@ -176,7 +267,7 @@ def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_vo
 ):
     simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
-    aggregators = simulation.hosts[0].process.core.consensus.list_vote_aggregators(0)
+    aggregators = simulation.hosts[0].process.core.consensus.list_vote_candidates(Kind.PREPARE, 0)[:2]
     host, *others = (host for host in simulation.hosts if host.index not in aggregators)
     restore_snapshot = take_memory_snapshot(simulation, host, keeps_sessions)
     for other in others[:3]:
@@ -225,7 +316,14 @@ def test_snapshot_with_a_pending_nonce_is_checked_too():
 def test_report_that_arrives_after_the_check_has_ended_still_discards_the_log(monkeypatch):
     simulation, host = pause_after_snapshot(0)
     handle_report, late_answers = RollbackCheck.handle_report, []
-    monkeypatch.setattr(RollbackCheck, "handle_report", lambda *arguments: late_answers.append(arguments))
+
+    def delay_signatures(check, local, peer, report):
+        if check._needs_answer:
+            handle_report(check, local, peer, SignatureReport(0, ()))
+        else:
+            late_answers.append((check, local, peer, report))
+
+    monkeypatch.setattr(RollbackCheck, "handle_report", delay_signatures)
     monkeypatch.setattr(Voter, "_write_log", lambda *_: None)  # A new vote would make the log cover the reported one.
     simulation.restart_process(host, "old")
     core = host.process.core

@@ -39,6 +39,21 @@ def test_cut_off_node_confirms_no_base_that_is_three_epochs_behind(epoch, own_fa
     assert not core.services.is_base_current(epoch)
 
 
+@pytest.mark.parametrize(("epoch", "restart_count"), [(16, 1), (16, 3), (4, 3)])
+def test_restarted_quorum_does_not_outrun_the_evidence_of_a_cut_off_node(epoch, restart_count):
+    simulation = Simulation(create_small_config(node_count=4, training_seconds=120))
+    host, *other_hosts = simulation.hosts
+    core = host.process.core
+    assert simulation.run_until(lambda: core.tip.state.epoch == epoch, 10_000) and core.services.is_base_current(epoch)
+    core.handle_message = lambda peer, payload: None
+    for index in range(3):
+        for other in other_hosts if index < restart_count else ():
+            other.job_duration_factor = 0.01
+            simulation.restart_process(other, "intact")
+        assert simulation.run_until(lambda index=index: simulation.monitor.latest_state.epoch > epoch + index, 10_000)
+    assert not core.services.is_base_current(epoch)
+
+
 def test_three_of_seven_declarations_do_not_move_the_pace():
     rules = Simulation(create_small_config(node_count=4)).rules
     initial_state, bodies = rules.create_initial_state(), [(PaceDeclaration(2000),)] * 7

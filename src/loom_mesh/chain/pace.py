@@ -21,6 +21,11 @@ def get_pace_seconds(state: ChainState) -> float:
     return statistics.median_low(declarations) / 1000 if declarations else 0.0
 
 
+def get_max_recent_pace_seconds(state: ChainState) -> float:
+    """Return an upper bound for the pace of `state` and of its two predecessors, which share five declarations."""
+    return max(sorted(state.pace_declarations)[: DECLARATION_COUNT - 1], default=0) / 1000
+
+
 def _has_task_grown(state: ChainState) -> bool:
     """Return whether a recent epoch had no task, or a far smaller one than the next epoch."""
     assignments = *(merged.assignment for merged in state.recent), state.assignments[0]

@@ -2,6 +2,7 @@
 
 from loom_mesh.chain.records import Certificate, Record
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND as VIEWS_PER_ROUND
+from loom_mesh.network.messages import LoggedViews
 
 
 class VoteLog(Record, frozen=True):
@@ -29,6 +30,10 @@ class VoteLog(Record, frozen=True):
     def last_view(self) -> int:
         """The last view of the current round."""
         return self.view - self.view % VIEWS_PER_ROUND + VIEWS_PER_ROUND - 1
+
+    @property
+    def logged_views(self) -> LoggedViews:
+        return LoggedViews(self.epoch, self.proposed_view, self.prepared_view, self.lock_view, self.template_epoch)
 
     def permits_block(self, digest: bytes) -> bool:
         return self.lock is None or self.lock.digest == digest

@@ -15,6 +15,7 @@ from loom_mesh.chain.records import (
     EpochMask,
     Index,
     InvitationProof,
+    Kind,
     LateProof,
     Operation,
     OptionalDigest,
@@ -270,16 +271,36 @@ class SignedVote(Record, frozen=True):
     signature: Signature
 
 
+class LoggedViews(Record, frozen=True):
+    """How far a vote log records its node's signatures."""
+
+    epoch: Index = 0
+    proposed_view: int = -1
+    prepared_view: int = -1
+    lock_view: int = -1
+    template_epoch: Index = 0
+
+    def lacks_signature(self, topic: Topic) -> bool:
+        if topic.kind == Kind.PROPOSE and topic.group:
+            return topic.epoch > max(self.template_epoch, self.epoch - 1)
+        views = {Kind.PROPOSE: self.proposed_view, Kind.PREPARE: self.prepared_view, Kind.COMMIT: self.lock_view}
+        return topic.kind in views and (topic.epoch, topic.index) > (self.epoch, views[topic.kind])
+
+
 class SignatureQuery(Record, frozen=True, tag=80):
-    """Asks for the sender's own latest signatures in consensus, and for the commit certificate of its open `epoch`."""
+    """Asks for the sender's own signatures that its vote log lacks. `epoch` is its open one."""
 
     epoch: Index
+    logged: LoggedViews
 
 
 class SignatureReport(Record, frozen=True, tag=81):
     view: Index  # Of the sender in the queried epoch, or the first of the next round once it has signed a timeout.
-    # The receiver's latest template, proposal, prepare vote and commit vote.
+    # The receiver's latest template, proposal, prepare vote and commit vote, as far as its log lacks them.
     votes: Annotated[tuple[SignedVote, ...], Meta(max_length=MAX_REPORTED_VOTE_COUNT)]
+    latest_epoch: Index = 0
+    has_restarted: bool = False  # Since the queried epoch opened, so the sender may have lost votes.
+    certificate: Certificate | None = None  # The commit of the queried epoch, or else a lock that the log lacks.
 
 
 class Announcement(Record, frozen=True, tag=20):

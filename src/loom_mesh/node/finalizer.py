@@ -99,7 +99,7 @@ class Finalizer:
 
     def _handle_commit(self, effect: BlockCommitted) -> None:
         services = self._services
-        epoch = self._ledger.certified_epoch = effect.certificate.topic.epoch
+        self._ledger.record_commit(epoch := effect.certificate.topic.epoch)
         if effect.phase_seconds is not None:
             services.estimator.record_phase(effect.phase_seconds, len(services.tip.state.registry))
         self._network.handle_certificate(epoch)

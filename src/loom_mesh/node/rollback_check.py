@@ -1,17 +1,23 @@
 """Asks peers, after a start or a jump of the clock, whether this node's vote log was rolled back by a snapshot.
 
-The aggregators of this node's votes return its latest signatures, which the log must cover. If the peers that confirmed
-the ledger have just started too, they may share the rollback, so other members are polled for later epochs.
-A silent peer may have crashed, so each wait is bounded.
+Peers return the signatures of this node that the log lacks. It asks those that have confirmed its ledger, and the
+candidates of its prepare and commit votes in their order, because a vote moves on from a silent one. If the confirming
+peers have just started too, they may share the rollback, so other members are asked for later epochs.
+A silent peer may have crashed, so the wait for each is bounded, but the check ends only once a member has answered.
 """
 
 import functools
+import itertools
+import math
 import random
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
+from loom_mesh.chain.records import Certificate, Kind
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND, compute_quorum
+from loom_mesh.chain.vote_tree import CELL_COPY_COUNT
+from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import SignatureQuery, SignatureReport
@@ -29,7 +35,8 @@ MIN_POLL_RETRY_SECONDS = 1.5  # The only running member may be much further away
 NEW_PATH_FACTOR = 3
 QUERY_ATTEMPT_COUNT = 2
 POLL_ATTEMPT_COUNT = 3  # Each verified entry renews them for a peer that claims still later epochs.
-MAX_POLLED_MEMBER_COUNT = 12
+MIN_POLLED_MEMBER_COUNT = 12
+MEMBER_COVERAGE = 2  # So many public nodes ask each member.
 MAX_POLLED_CONTACT_COUNT = 3
 
 
@@ -48,22 +55,27 @@ class _PendingPoll:
 
 
 class RollbackCheck:
+    _local: LocalState  # From `start` on.
+
     def __init__(
         self,
         outbox: Outbox,
         votes: VoteStore,
         ledger: Ledger,
         poller: Poller,
-        list_aggregators: Callable[[int], Sequence[int]],
+        consensus: ConsensusService,
         is_first_start: bool,
         has_stale_sessions: bool,
     ) -> None:
-        """`list_aggregators` returns the first receivers of this node's prepare vote in a view of the open epoch."""
         self._outbox, self._votes, self._ledger, self._poller = outbox, votes, ledger, poller
-        self._list_aggregators, self._timers = list_aggregators, Timers(outbox)
+        self._consensus, self._timers = consensus, Timers(outbox)
         self._retry_seconds, self._delay_factor = MIN_RETRY_SECONDS, NEW_PATH_FACTOR if has_stale_sessions else 1
         self._queried_peers: set[Peer] = set()
-        self._pending_queries: dict[Peer, int] = {}  # With the view whose votes the peer aggregates.
+        self._pending_queries: dict[Peer, int] = {}  # With the number of remaining attempts.
+        self._candidates: dict[tuple[Kind, int], list[int]] = {}  # By the kind and the view of a vote.
+        self._replaced_peers: set[Peer] = set()  # They are silent or have restarted, so later candidates are asked.
+        self._view_witnesses: set[Peer] = set()  # Only their reports add views, which bounds a liar's effect.
+        self._needs_answer, self._round_count = False, 0
         self._unanswered_counts: Counter[Peer] = Counter()  # Of all queries. They bound the verified reports.
         self._pending_polls: dict[Peer, _PendingPoll] = {}
         self._reported_views: dict[int, int] = {}  # By the ledger's epoch.
@@ -80,11 +92,8 @@ class RollbackCheck:
         """Peers have confirmed `local.state`, and its next epoch is open. Only the first call counts."""
         if self._is_started:
             return
-        self._is_started = True
+        self._is_started, self._local = True, local
         self._retry_seconds = self._delay_factor * max(MIN_RETRY_SECONDS, RETRY_HOPS * local.timing.hop_seconds)
-        self._queried_peers.add(Peer(local.key.transport_key))
-        if not self.is_first_start:
-            self._query_aggregators(local, [0])
         if self._poller.has_running_witnesses() or (self.is_first_start and local.node_id not in local.state.registry):
             self._pending_polls.clear()
         elif self.is_first_start:  # It has polled more members already, and its first traffic window is full.
@@ -95,11 +104,16 @@ class RollbackCheck:
                 self._schedule_poll(peer)
         else:
             peers = _select_polled_peers(local, list_contacts())
-            self._pending_polls = {peer: _PendingPoll() for peer in peers} | self._pending_polls
+            for peer in peers:
+                self._start_query(peer, POLL_ATTEMPT_COUNT, self._get_poll_retry_seconds())
             self._has_unpolled_members = len(peers) < len(local.state.registry) - 1
             self._timers.schedule("claims", POLL_ATTEMPT_COUNT * self._retry_seconds, self._end_if_complete)
             for peer in list(self._pending_polls):
                 self._send_poll(peer)
+        if not self.is_first_start:
+            self._needs_answer = local.node_id in local.state.registry and compute_quorum(len(local.state.registry)) > 1
+            self._add_views([0])
+            self._start_round()
         self._end_if_complete()
 
     def cancel(self) -> None:
@@ -110,17 +124,40 @@ class RollbackCheck:
         if not self._unanswered_counts[peer] or local.node_id is None:
             return
         self._unanswered_counts[peer] -= 1
+        self._local = local
         for vote in report.votes:
             if self._votes.lacks_signature(vote.topic) and local.verifier.verify_vote(
                 [local.node_id], vote.topic, vote.digest, vote.signature
             ):
                 self._votes.discard_log()
-        if (view := self._pending_queries.pop(peer, None)) is None:
+        if report.certificate:
+            self._apply_certificate(local, report.certificate)
+        if self._pending_queries.pop(peer, None) is None:
             return
+        self._needs_answer &= local.state.find_node_id(peer.transport_key) not in local.state.registry
         self._reported_views[local.state.epoch] = max(report.view, self._reported_views.get(local.state.epoch, 0))
-        if view == 0:
-            self._query_aggregators(local, range(max(1, report.view - VIEWS_PER_ROUND), report.view + 1))
+        if peer in self._view_witnesses:
+            self._add_views(range(max(1, report.view - VIEWS_PER_ROUND), report.view + 1))
+        if report.has_restarted and self._poller.has_running_witnesses():  # Otherwise all candidates may have.
+            self._replaced_peers.add(peer)
+        else:
+            self._replaced_peers.discard(peer)
+        self._query_candidates()
+        if report.latest_epoch > self._ledger.state.epoch:
+            self._pending_polls.setdefault(peer, _PendingPoll())
+            self.handle_claim(peer, report.latest_epoch)
         self._end_if_complete()
+
+    def _apply_certificate(self, local: LocalState, certificate: Certificate) -> None:
+        """A lock restores the one that this node may have lost, and a commit ends the epoch."""
+        state, instance = local.state, self._consensus.instance
+        if instance is None or certificate.topic.epoch != state.epoch + 1:
+            return
+        if self._votes.has_unlogged_signature(state, certificate) and local.verifier.verify_certificate(
+            certificate, state.registry, instance.quorum
+        ):
+            self._votes.discard_log()
+        instance.handle_certificate(None, certificate)
 
     def handle_claim(self, peer: Peer, epoch: int) -> None:
         """`peer` has named `epoch` as its latest, in a poll or a reply."""
@@ -135,31 +172,74 @@ class RollbackCheck:
             if is_new and self._is_started:
                 self._send_poll(peer)
 
-    def _query_aggregators(self, local: LocalState, views: Iterable[int]) -> None:
+    def _add_views(self, views: Iterable[int]) -> None:
         for view in views:
-            for node_id in self._list_aggregators(view):
-                if (peer := local.get_peer(node_id)) not in self._queried_peers:
-                    needs_punch = node_id not in local.state.roster.public_nodes and self._delay_factor == 1
-                    self._queried_peers.add(peer)
-                    self._pending_queries[peer] = view
-                    self._send_query(peer, QUERY_ATTEMPT_COUNT * (NEW_PATH_FACTOR if needs_punch else 1))
+            for kind in (Kind.PREPARE, Kind.COMMIT):
+                self._candidates.setdefault((kind, view), self._consensus.list_vote_candidates(kind, view))
 
-    def _send_query(self, peer: Peer, remaining_count: int) -> None:
-        if remaining_count and peer in self._pending_queries:
-            self._request_signatures(peer)
-            retry = functools.partial(self._send_query, peer, remaining_count - 1)
-            self._timers.schedule(("query", peer), self._retry_seconds, retry)
-        else:
-            self._pending_queries.pop(peer, None)
+    def _start_round(self) -> None:
+        """Until a member answers, each round asks all peers again."""
+        if not self._needs_answer:
+            return
+        if self._round_count and not self._pending_queries:
+            self._queried_peers.clear()
+            self._replaced_peers.clear()
+        for peer in self._poller.list_confirming_peers():
+            self._view_witnesses.add(peer)
+            self._start_query(peer, QUERY_ATTEMPT_COUNT, self._retry_seconds)
+        self._query_candidates()
+        first_seconds = 2 * QUERY_ATTEMPT_COUNT * self._retry_seconds
+        delay = self._local.timing.compute_backoff_seconds(first_seconds, self._round_count)
+        self._round_count += 1
+        self._timers.schedule("round", delay, self._start_round)
+
+    def _query_candidates(self) -> None:
+        local = self._local
+        for topic, node_ids in self._candidates.items():
+            remaining_ids = (node_id for node_id in node_ids if local.get_peer(node_id) not in self._replaced_peers)
+            for node_id in itertools.islice(remaining_ids, CELL_COPY_COUNT):
+                needs_punch = node_id not in local.state.roster.public_nodes and self._delay_factor == 1
+                attempt_count = QUERY_ATTEMPT_COUNT * (NEW_PATH_FACTOR if needs_punch else 1)
+                self._start_query(local.get_peer(node_id), attempt_count, self._retry_seconds)
+                if topic == (Kind.PREPARE, 0):
+                    self._view_witnesses.add(local.get_peer(node_id))
+
+    def _start_query(self, peer: Peer, attempt_count: int, retry_seconds: float) -> None:
+        """A refused query is no attempt, and a peer is replaced after half of its attempts."""
+
+        def send_query() -> None:
+            if (remaining_count := self._pending_queries.get(peer)) is None:
+                return
+            if remaining_count:
+                self._pending_queries[peer] -= 1
+                self._timers.schedule(("query", peer), retry_seconds, send_query)
+                self._request_signatures(peer)
+            else:
+                del self._pending_queries[peer]
+            if 2 * remaining_count <= attempt_count:
+                self._replaced_peers.add(peer)
+                self._query_candidates()
             self._end_if_complete()
 
+        if peer not in self._queried_peers:
+            self._queried_peers.add(peer)
+            self._pending_queries[peer] = attempt_count
+            send_query()
+
     def _request_signatures(self, peer: Peer) -> None:
+        def restore_attempt(_: int | Peer) -> None:
+            if peer in self._pending_queries:
+                self._pending_queries[peer] += 1
+
         self._unanswered_counts[peer] += 1
-        self._outbox.send_to_peer(peer, SignatureQuery(self._ledger.state.epoch + 1), TrafficAccount.CONSENSUS)
+        query = SignatureQuery(self._ledger.state.epoch + 1, self._votes.get_logged_views())
+        self._outbox.send_to_peer(peer, query, TrafficAccount.FINALITY, on_refused=restore_attempt)
+
+    def _get_poll_retry_seconds(self) -> float:
+        return max(self._delay_factor * MIN_POLL_RETRY_SECONDS, self._retry_seconds)
 
     def _schedule_poll(self, peer: Peer) -> None:
-        delay = max(self._delay_factor * MIN_POLL_RETRY_SECONDS, self._retry_seconds)
-        self._timers.schedule(("poll", peer), delay, functools.partial(self._send_poll, peer))
+        self._timers.schedule(("poll", peer), self._get_poll_retry_seconds(), functools.partial(self._send_poll, peer))
 
     def _send_poll(self, peer: Peer) -> None:
         if (pending := self._pending_polls.get(peer)) is None:
@@ -181,17 +261,23 @@ class RollbackCheck:
 
     def _end_if_complete(self) -> None:
         awaits_claims = self._has_unpolled_members and self._timers.is_scheduled("claims")
-        if self._is_started and not (self.has_ended or self._pending_queries or self._pending_polls or awaits_claims):
+        is_waiting = self._needs_answer or self._pending_queries or self._pending_polls or awaits_claims
+        if self._is_started and not (self.has_ended or is_waiting):
             self.has_ended = True
             self._timers.close()
             self._outbox.emit(RollbackCheckEnded(self._reported_views.get(self._ledger.state.epoch, 0)))
 
 
 def _select_polled_peers(local: LocalState, contacts: Iterable[bytes]) -> list[Peer]:
-    """Paths between two NATs are expensive, so only public nodes poll outbound-only ones."""
+    """Paths between two NATs are expensive, so the public nodes share the registry, and the others sample them."""
     roster, generator = local.state.roster, random.Random(local.key.transport_secret + local.state.block_hash)
-    node_ids = roster.nodes if local.node_id in roster.public_nodes else roster.public_nodes
-    members = [local.get_peer(node_id) for node_id in node_ids if node_id != local.node_id]
+    nodes, public_nodes = roster.nodes, roster.public_nodes
+    if local.node_id in public_nodes:
+        count = max(MIN_POLLED_MEMBER_COUNT + 1, math.ceil(MEMBER_COVERAGE * len(nodes) / len(public_nodes)))
+        start = public_nodes.index(local.node_id) * len(nodes) // len(public_nodes)
+        node_ids = [*nodes[start:], *nodes[:start]][:count]
+    else:
+        node_ids = generator.sample(public_nodes, min(len(public_nodes), MIN_POLLED_MEMBER_COUNT))
+    sample = [local.get_peer(node_id) for node_id in node_ids if node_id != local.node_id]
     unknown_peers = [Peer(key) for key in contacts if local.state.find_node_id(key) is None]
-    sample = generator.sample(members, min(len(members), MAX_POLLED_MEMBER_COUNT))
     return sample + unknown_peers[:MAX_POLLED_CONTACT_COUNT]

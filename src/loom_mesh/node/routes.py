@@ -85,13 +85,8 @@ def _add_consensus_routes(
     router.add_route(BroadcastSubscription | BodyRequest, None, consensus)
     router.add_route(Announcement | BroadcastRequest, get_certificate_account, consensus)
     router.add_route(ViewStatus, POLLING, consensus)
-    router.add_route(
-        Certificate,
-        get_certificate_account,
-        create_receiver(senders.match_account, compare_certificate),
-        consensus,
-        create_receiver(senders.match_ticket_holder, signing.handle_newcomer_certificate),
-    )
+    comparison = create_receiver(senders.match_account, compare_certificate)
+    router.add_route(Certificate, get_certificate_account, comparison, consensus)
     router.add_route(
         SignatureQuery, None, create_receiver(senders.match_account, services.consensus.answer_signature_query)
     )

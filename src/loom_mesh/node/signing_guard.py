@@ -12,7 +12,7 @@ A snapshot that includes memory is restored without a start, so a jump of the cl
 import functools
 from collections.abc import Callable
 
-from loom_mesh.chain.records import Certificate, Kind, Topic
+from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.effects import WriteVoteLog
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import SignatureReport
@@ -71,19 +71,14 @@ class SigningGuard:
     def handle_report(self, peer: Peer, report: SignatureReport) -> None:
         self._rollback_check.handle_report(self._services.local, peer, report)
 
-    def handle_newcomer_certificate(self, _: Peer, certificate: Certificate) -> None:
-        """The sender has no account at the tip, but may have joined in an epoch that a rollback has removed."""
-        if certificate.topic.kind == Kind.COMMIT and self.is_checking_rollback and self._consensus.instance:
-            self._consensus.instance.handle_certificate(None, certificate)
-
     def _create_rollback_check(self, is_first_start: bool, has_stale_sessions: bool = False) -> RollbackCheck:
-        services, list_aggregators = self._services, self._consensus.list_vote_aggregators
+        services = self._services
         return RollbackCheck(
             services.outbox,
             self._votes,
             services.ledger,
             services.poller,
-            list_aggregators,
+            self._consensus,
             is_first_start,
             has_stale_sessions,
         )

@@ -79,13 +79,21 @@ class Ledger:
             while self.state.epoch < archive.read_latest_epoch():
                 self.state = local.rules.apply_entry(self.state, archive.read_entry(self.state.epoch + 1))
         self.stored_epoch = self.state.epoch  # The entries up to this one are synced.
-        self.certified_epoch = self.state.epoch  # The latest epoch whose commit certificate this node has verified.
+        self._committed_epoch = 0  # By consensus, which can lag behind the downloads.
         self._median_claim, self._downloaded_epoch = 0, -1
         self._progress = local.progress
         self._progress.record_entry(self.state.epoch)
         self._stalled_epochs = -1, -1  # `state.epoch` and `certified_epoch` at the latest stall.
         self.tip_epoch = tip_epoch  # It is -1 while the node lacks the initial weights of a successor run.
         self.is_caught_up = False
+
+    @property
+    def certified_epoch(self) -> int:
+        """The latest epoch whose commit certificate this node has verified."""
+        return max(self.state.epoch, self._committed_epoch)
+
+    def record_commit(self, epoch: int) -> None:
+        self._committed_epoch = epoch
 
     @property
     def reported_epoch(self) -> int:
@@ -123,7 +131,7 @@ class Ledger:
                 f"epoch {epoch} has hash {hash_block(entry.block).hex()}, but the ticket has "
                 f"{self._trusted_hash.hex()}; move the store away and join again through another peer"
             )
-        self.state, self.certified_epoch = self._rules.apply_entry(parent, entry), max(epoch, self.certified_epoch)
+        self.state = self._rules.apply_entry(parent, entry)
         self._progress.record_entry(epoch)
         self._outbox.emit(EntryVerified(parent, entry))
         values, blobs = self._archive.encode_entry(parent, entry, self.state)
@@ -190,7 +198,7 @@ class Ledger:
         elif node_id in state.registry and (has_vote_log or state.accounts[node_id].nonce == nonce):
             self._may_skip = False
         elif epoch > self.state.epoch:
-            self.state, self.first_epoch, self.certified_epoch = state, epoch, max(epoch, self.certified_epoch)
+            self.state, self.first_epoch = state, epoch
             self._progress.record_entry(epoch)
             self._outbox.emit(EntriesSkipped())
             self._outbox.record_event("skipped", epoch=epoch)

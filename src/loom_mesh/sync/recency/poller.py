@@ -161,6 +161,9 @@ class Poller:
         observations = self._confirmations.values()
         return bool(observations) and all(item.epoch and item.time > -math.inf for item in observations)
 
+    def list_confirming_peers(self) -> list[Peer]:
+        return list(map(Peer, self._confirmations))
+
     def list_silent_peers(self) -> list[Peer]:
         return [Peer(transport_key) for transport_key, _ in self._send_times]
 
