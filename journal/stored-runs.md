@@ -46,6 +46,19 @@ stopped the replay of old runs until somebody updated them.
   outside their tests, and the pruned copy gives the same state roots for all of them. The 88 that cover the same pairs of
   consecutive lines take 69 kB, and stay as a test (`record_transitions.py` and `select_transitions.py`).
 
+## Release 0.4.0
+
+`genesis_5` is the same kind of copy, of `b26297fc`: about 10,200 lines after pruning. Eleven modules of the learner and the
+sampler had not changed since 0.3.0, and are imported from `genesis_4`. The release's tests of the chain made 20,653 transitions.
+It reproduces 20,595 outside their tests, and the pruned copy gives the same state roots for all of them; 109 stay as a test.
+The release also recorded `protocol_3`, with a mirror, an invitation file and a sign-up database, and `ended_by_upgrade`.
+
+An upgrade is the one place where two versions' rules run through the same code. `migration/formats.py` selects the records
+and functions by the ended run's version, so the live and the frozen end are verified by one implementation.
+
+The freeze silently removed features from these runs, because commands tested for `LiveReader`: `loom credits --labels` printed no
+labels. Those queries are now methods of the reader, which the next copy includes.
+
 ## Limits
 
 Version 2 has no state roots, so each verification starts at its genesis, and it has no checkpoint files, export

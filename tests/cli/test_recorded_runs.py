@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -155,6 +156,15 @@ def test_api_rebuilds_lost_deltas_and_adopted_weights_from_moved_data(options):
         index_blobs = build_index_blobs([asyncio.run(load_checkpoint(reader))], reader.header.chunk_bytes)
         assert hash_bytes(index_blobs[-1]) == reader.read_entry(21).weights_root
         assert digests and all(map(store.has_blob, digests))
+
+
+@pytest.mark.parametrize("options", ["protocol_3"], indirect=True)
+def test_invitation_file_of_the_release_gives_statuses_and_labels(options, run_loom):
+    assert read_output(run_loom, "invitations node0").splitlines() == Path("invitations.csv").read_text().splitlines()
+    path = Path("invitations.json")
+    path.write_text(re.sub(r'"label": ?""', '"label": "Grace"', path.read_text(), count=1))
+    rows = read_output(run_loom, "credits node0 --labels").splitlines()
+    assert [row.split(",")[2] for row in rows if row.endswith(",Grace")] == ["node6"]
 
 
 @pytest.mark.parametrize("options", ["protocol_3"], indirect=True)

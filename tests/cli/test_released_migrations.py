@@ -1,5 +1,6 @@
 """Continues the runs that releases 0.2.0 to 0.4.0 have stored. `released_runs/record.py` describes most of them."""
 
+import argparse
 import contextlib
 import csv
 import json
@@ -20,6 +21,7 @@ from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import ChangeTraining, Identity, hash_public_key
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.invitation_line import parse_line
+from loom_mesh.cli.migration.upgrade import complete_upgrade
 from loom_mesh.cli.sources import open_stored_run
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.membership.proofs import iterate_late_proofs
@@ -100,6 +102,25 @@ def test_successor_has_the_optimizer_state_and_the_keys(read_output):
     np.testing.assert_equal(dict(first_tip.checkpoint.tensors), dict(tip.checkpoint.tensors))
     assert first_tip.state.authority.admission_key == NodeKey(read_key_file(Path("admission.key"))).public_key
     assert first_tip.state.assignments[0].first_sequence_index == tip.state.assignments[0].first_sequence_index
+
+
+@pytest.mark.parametrize("run_name", ["ended_by_upgrade"], indirect=True)
+def test_nodes_that_release_0_4_0_has_handed_over_derive_one_successor(read_output):
+    arguments = argparse.Namespace(training_data=None, device="numpy", threads=None, peer=[])
+    for directory in map(get_directory, ("node0", "node1")):
+        complete_upgrade(directory, NodeKey(read_key_file(directory.key_path)), arguments)
+    genesis = read_genesis(get_directory("node0"))
+    assert genesis == read_genesis(get_directory("node1")) and not genesis.inherited_state.is_finished
+    assert [member.identity.name for member in genesis.members] == ["node0", "node1", "node2", "node3"]
+    run_option = f"--run-id {genesis.run_id.hex()}"
+    state, accounts = ChainRules(genesis).create_initial_state(), {}
+    for key_hash, (credit, is_banned) in parse_accounts(read_output(f"credits node1 {run_option}")).items():
+        # An upgrade ignores the proofs that followed the end, so their owners prove those tasks again.
+        open_count = sum(len(epochs) for _, epochs in iterate_owned_tasks(state, bytes.fromhex(key_hash)))
+        accounts[key_hash] = credit + open_count * (is_banned == "false"), is_banned
+    assert accounts == parse_accounts(Path("credits.csv").read_text())
+    read_output(f"export node1 --device numpy --output-directory model {run_option}")
+    assert Path("model/model.safetensors").read_bytes() == Path("export/model.safetensors").read_bytes()
 
 
 def test_successor_has_the_steered_settings_and_the_schedule(read_output):

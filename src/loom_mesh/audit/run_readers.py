@@ -19,6 +19,7 @@ from loom_mesh.stored_runs.genesis_5.chain.genesis import Genesis as Genesis5
 from loom_mesh.stored_runs.genesis_5.reader import Genesis5Reader
 from loom_mesh.stored_runs.interface import RunReader, RunSource, decode_genesis
 
+RecentReader = Genesis5Reader | LiveReader  # These versions know which invitation has admitted each account.
 _Format = tuple[type, Callable[[Any, RunSource, SignatureScheme], RunReader]]
 _LIVE_FORMAT: _Format = Genesis, LiveReader
 _FROZEN_FORMATS: dict[int, _Format] = {

@@ -25,6 +25,7 @@ from loom_mesh.learning.data.urls import is_url, redact_url
 from loom_mesh.network.interface import Address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.stored_runs.interface import RunReader
 
 MAX_TICKET_PEER_COUNT = 64
 TICKET_SUFFIX = ".ticket.json"
@@ -138,6 +139,14 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
 def open_operator_source(
     location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None = None
 ) -> Iterator[LiveReader]:
+    with open_current_run(location, run_id, trusted_checkpoint) as reader:
+        yield require_live_run(reader, location)
+
+
+@contextlib.contextmanager
+def open_current_run(
+    location: str, run_id: str | None, trusted_checkpoint: tuple[int, bytes] | None
+) -> Iterator[RunReader]:
     """Open the current run of a URL or a data directory.
 
     A migrated `run_id` is refused, because only the operator can tell whether the successor is genuine.
@@ -150,16 +159,15 @@ def open_operator_source(
         else open_any_source(location, None, trusted_checkpoint)
     )
     with context as reader:
-        source = require_live_run(reader, location)
-        genesis = source.genesis
-        if run_id and run_id in map(bytes.hex, genesis.ancestor_run_ids):
+        header = reader.header
+        if run_id and run_id in map(bytes.hex, header.ancestor_run_ids):
             raise ValueError(
-                f"run {run_id} was migrated to run {genesis.run_id.hex()}; replace the {GENESIS_FILE_NAME} beside "
+                f"run {run_id} was migrated to run {header.run_id.hex()}; replace the {GENESIS_FILE_NAME} beside "
                 f"{ADMISSION_KEY_FILE_NAME} with that of a migrated data directory, and create any change again"
             )
-        if run_id not in (None, genesis.run_id.hex()):
-            raise ChainError(0, f"{redact_url(location)} holds run {genesis.run_id.hex()}, expected {run_id=}")
-        yield source
+        if run_id not in (None, header.run_id.hex()):
+            raise ChainError(0, f"{redact_url(location)} holds run {header.run_id.hex()}, expected {run_id=}")
+        yield reader
 
 
 def read_latest_state(

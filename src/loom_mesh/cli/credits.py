@@ -5,10 +5,7 @@ import re
 import sys
 from typing import NamedTuple
 
-from loom_mesh.audit.live_reader import LiveReader
-from loom_mesh.audit.run_readers import verify_block_hash
-from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.open_credit import count_registered_owners
+from loom_mesh.audit.run_readers import RecentReader, verify_block_hash
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.csv_output import print_csv
 from loom_mesh.cli.formatting import print_warning
@@ -88,15 +85,11 @@ def _read_credit(arguments: argparse.Namespace) -> _CreditRange:
         if first_epoch and first_epoch > last_epoch:
             raise ValueError(f"{first_epoch=} is after {last_epoch=}")
         last_hash, accounts = verify_block_hash(reader, last_epoch), reader.verify_credits(last_epoch)
-        admission_ids = {}
-        if arguments.labels and isinstance(reader, LiveReader):
-            all_accounts = list_all_accounts(reader.verify_state(last_epoch))
-            admission_ids = {account.key_hash.hex(): account.admission_id.hex() for account in all_accounts}
         earlier_accounts = reader.verify_credits(first_epoch - 1, has_late_proofs=False) if first_epoch else []
-        run_id, unproved_count = reader.header.run_id.hex(), 0
-        if isinstance(reader, LiveReader) and (state := reader.verify_state(last_epoch)).is_finished:
-            state = reader.add_late_credit(state)
-            unproved_count = count_registered_owners(state, state.open_tasks)
+        run_id, admission_ids, unproved_count = reader.header.run_id.hex(), {}, 0
+        if isinstance(reader, RecentReader):
+            admission_ids = reader.verify_admission_ids(last_epoch) if arguments.labels else {}
+            unproved_count = reader.count_unproved_members(last_epoch)
         return _CreditRange(run_id, last_epoch, last_hash, accounts, earlier_accounts, admission_ids, unproved_count)
 
 

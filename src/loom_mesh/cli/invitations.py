@@ -5,16 +5,15 @@ import collections
 import sys
 from typing import Literal
 
-from loom_mesh.audit.summaries import list_credits
-from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.genesis import Genesis
+from loom_mesh.audit.run_readers import RecentReader
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.state import ChainState
-from loom_mesh.cli.admit import open_operator_source
+from loom_mesh.cli.admit import open_current_run
 from loom_mesh.cli.csv_output import print_csv
 from loom_mesh.cli.options import add_source_options
 from loom_mesh.cli.recruiting.invitation_file import InvitationRecord, add_invitation_file_option, read_records
-from loom_mesh.cli.sources import select_epoch
+from loom_mesh.cli.sources import require_live_run, select_epoch
+from loom_mesh.stored_runs.genesis_5.chain.state import ChainState as ChainState5
 
 COLUMNS = ("invitation_id", "label", "status", "expiry_epoch", "key_hash", "name")
 
@@ -26,13 +25,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     records, run_id = read_records(arguments.invitation_file), arguments.run_id and arguments.run_id.lower()
-    with open_operator_source(arguments.source, run_id, arguments.trusted_checkpoint) as reader:
-        genesis, state = reader.genesis, reader.verify_state(select_epoch(reader, None))
-    admission_ids = (account.admission_id.hex() for account in list_all_accounts(state))
-    accounts = dict(zip(admission_ids, list_credits(state), strict=True))
+    with open_current_run(arguments.source, run_id, arguments.trusted_checkpoint) as source:
+        reader = source if isinstance(source, RecentReader) else require_live_run(source, arguments.source)
+        state = reader.verify_state(select_epoch(reader, None))
+        admission_ids = reader.verify_admission_ids(state.epoch)
+        accounts = {admission_ids[account.key_hash]: account for account in reader.verify_credits(state.epoch)}
+    epoch_offsets = dict(reader.genesis.invitation_runs)
     rows: list[tuple[str | int, ...]] = []
     for record in records:
-        account, expiry_epoch = accounts.get(record.admission_id), _find_expiry_epoch(genesis, record)
+        account, expiry_epoch = accounts.get(record.admission_id), _find_expiry_epoch(epoch_offsets, record)
         status = "used" if account else _get_unredeemed_status(state, record, expiry_epoch)
         key_cells = (account.key_hash, account.name) if account else ("", "")
         rows.append(
@@ -45,14 +46,14 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _find_expiry_epoch(genesis: Genesis, record: InvitationRecord) -> int | None:
-    """In the epoch numbers of `genesis`. None if that run does not accept the invitations of the record's run."""
-    epoch_offset = dict(genesis.invitation_runs).get(bytes.fromhex(record.run_id))
+def _find_expiry_epoch(epoch_offsets: dict[bytes, int], record: InvitationRecord) -> int | None:
+    """In the epoch numbers of the current run. None if it does not accept the invitations of the record's run."""
+    epoch_offset = epoch_offsets.get(bytes.fromhex(record.run_id))
     return None if epoch_offset is None else record.expiry_epoch - epoch_offset
 
 
 def _get_unredeemed_status(
-    state: ChainState, record: InvitationRecord, expiry_epoch: int | None
+    state: ChainState | ChainState5, record: InvitationRecord, expiry_epoch: int | None
 ) -> Literal["other_run", "expired", "revoked", "unused"]:
     """The chain drops a revocation at the expiry. A rotation of the admission key revokes all of its invitations."""
     if expiry_epoch is None:

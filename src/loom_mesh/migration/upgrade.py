@@ -6,34 +6,39 @@ log, once. Every other node registers with a nonce before it votes.
 
 A release with a new protocol must:
 - keep `loom --version`, the options of `loom node`, `network.record_transfer` and the files of `node.releases`;
-- freeze the previous rules in `stored_runs`, and make `verify_run_end` and `derive_upgraded_genesis` read with them;
+- freeze the previous rules in `stored_runs`, and add them to `migration.formats`;
 - derive the same successor as every other release of that protocol, so the planner is part of the protocol.
+
+The types here are the live ones. With the frozen `rules` of an ended run, states and entries have that version's types.
 """
 
-from typing import NamedTuple, TypeVar
+from types import GenericAlias
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
+from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import (
+    AdoptWeights,
     Certificate,
     Digest,
+    Identity,
     Kind,
     LedgerEntry,
+    Profile,
     Record,
     Upgrade,
     hash_public_key,
-    list_part_digests,
 )
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.steering import list_ready_nodes
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.errors import ChainError
-from loom_mesh.migration.live import inherit_current_run
+from loom_mesh.migration.archive_source import convert_record
+from loom_mesh.migration.formats import CHAIN_FORMATS
 from loom_mesh.migration.successor import create_registry_member, derive_successor
 
 Value = TypeVar("Value")
@@ -74,14 +79,21 @@ def decode_record(data: bytes, record_type: type[Value]) -> Value:
         raise ValueError(f"the record is malformed: {error}") from None
 
 
+def _decode_with_entry(rules: ChainRules, data: bytes, field_type: Any) -> tuple[LedgerEntry, Any]:
+    """Return the fields of a `RunEnd` or a `BlockRecord`."""
+    record_type: Any = GenericAlias(tuple, (CHAIN_FORMATS[rules.genesis.version].entry_type, field_type))
+    entry, field = decode_record(data, record_type)
+    return entry, field
+
+
 def encode_run_end(parent: ChainState, entry: LedgerEntry) -> bytes:
     return msgspec.msgpack.encode(RunEnd(entry, parent.encode_fields()))
 
 
 def verify_run_end(rules: ChainRules, data: bytes, trusted: ChainState | None = None) -> LastBlock:
     """Raise ValueError unless `data` proves an upgrade. Omit `trusted` only for a record that this node has stored."""
-    end = decode_record(data, RunEnd)
-    entry, parent = end.entry, decode_parent_state(end.entry.block, end.encoded_parent_state)
+    entry, encoded_parent = _decode_with_entry(rules, data, bytes)
+    parent = CHAIN_FORMATS[rules.genesis.version].decode_parent_state(entry.block, encoded_parent)
     if trusted and not can_skip_to_block(rules, trusted, parent, CertifiedBlock(entry.block, entry.certificate)):
         raise OutdatedLedgerError(entry.block.epoch, f"the registry of epoch {trusted.epoch} has not certified it")
     rules.verify_entry(parent, entry)
@@ -92,9 +104,10 @@ def verify_run_end(rules: ChainRules, data: bytes, trusted: ChainState | None = 
 
 def verify_block_record(rules: ChainRules, parent: ChainState, data: bytes) -> BlockRecord:
     """Raise ValueError unless `data` holds the certified block after `parent`, and its delta."""
-    record = decode_record(data, BlockRecord)
+    record = BlockRecord(*_decode_with_entry(rules, data, tuple[bytes, ...]))
     rules.verify_entry(parent, record.entry)
-    if list(map(hash_bytes, record.parts)) != list_part_digests(record.entry.manifest):
+    digests = CHAIN_FORMATS[rules.genesis.version].list_part_digests(record.entry.manifest)
+    if list(map(hash_bytes, record.parts)) != digests:
         raise ChainError(parent.epoch + 1, "the parts differ from the manifest of the block")
     return record
 
@@ -102,22 +115,28 @@ def verify_block_record(rules: ChainRules, parent: ChainState, data: bytes) -> B
 def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:
     """Use nothing but the chain: no late proof, loss or current address. `weights_root` is a placeholder."""
     genesis, state = rules.genesis, last.state
-    inheritance = inherit_current_run(genesis, state)
+    chain_format = CHAIN_FORMATS[genesis.version]
+    inheritance = chain_format.inherit_run(genesis, state)
     banned_hashes = {account.key_hash for account in inheritance.predecessor.accounts if account.is_banned}
     founders = [
         replace(
-            create_registry_member(account.identity, account.profile, genesis.founder_addresses),
+            create_registry_member(
+                convert_record(account.identity, Identity),
+                convert_record(account.profile, Profile),
+                genesis.founder_addresses,
+            ),
             reachability=account.profile.reachability,
         )
         # The last block counts the readiness of its parent, and can withdraw it.
-        for account in map(last.parent.accounts.__getitem__, list_ready_nodes(last.parent, last.upgrade))
+        for account in map(last.parent.accounts.__getitem__, chain_format.list_ready_nodes(last.parent, last.upgrade))
         if hash_public_key(account.identity.public_key) not in banned_hashes
     ]
     founder_keys = {member.identity.transport_key for member in founders if member.address}
+    # Too few nodes may have the weights of an adoption that still waits for them.
+    adoption = state.controls.adoption if state.epoch < state.controls.adoption_epoch else None
     predecessor = replace(
         inheritance.predecessor,
-        # Too few nodes may have the weights of an adoption that still waits for them.
-        adoption=state.controls.adoption if state.epoch < state.controls.adoption_epoch else None,
+        adoption=convert_record(adoption, AdoptWeights) if adoption else None,
         addresses=tuple(item for item in genesis.founder_addresses.items() if item[0] not in founder_keys),
     )
     successor = derive_successor(inheritance._replace(predecessor=predecessor), founders, scheme=rules.scheme)

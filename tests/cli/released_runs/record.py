@@ -180,6 +180,22 @@ def record_protocol_3(mesh, output_directory):
     mesh.save_results(output_directory, (0, 4))
 
 
+def record_ended_by_upgrade(mesh, output_directory):
+    """Release 0.4.0 bans node4, ends the run for protocol 4, and hands the directories to a program that exits."""
+    mesh.release, executable = "0.4.0", mesh.directory / "next-loom"
+    executable.write_text("#!/bin/sh\necho 'loom 0.5.0 (protocol 4)'\n")
+    executable.chmod(0o755)
+    mesh.start_founders(5)
+    mesh.wait_for_epochs(6)
+    mesh.ban_node(4)
+    for index in range(4):
+        mesh.run_loom(f"stage ./next-loom --data-directory node{index}")
+    mesh.steer("upgrade 4 0.5.0")
+    mesh.wait_until(lambda: all(process.poll() is not None for process in mesh.processes.values()))
+    executable.unlink()
+    mesh.save_results(output_directory, (0, 1))
+
+
 def record_upgraded(mesh, output_directory):
     """Release 0.2.0 starts the run and bans node5. Release 0.3.0 continues it, and activates protocol 2."""
     mesh.release = "0.2.0"
@@ -226,6 +242,7 @@ def main():
     working_directory.mkdir(parents=True)
     mesh = Mesh(Path(releases), working_directory, int(first_port), "0.3.0")
     recorders = {
+        "ended_by_upgrade": record_ended_by_upgrade,
         "protocol_2": record_protocol_2,
         "protocol_3": record_protocol_3,
         "upgraded": record_upgraded,

@@ -9,9 +9,11 @@ import logging
 import secrets
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.audit.learner_setup import create_learner
+from loom_mesh.audit.run_readers import get_genesis_type
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.data_locations import read_data_locations
@@ -19,6 +21,7 @@ from loom_mesh.cli.migration.follow import load_inherited_weights, store_lowest_
 from loom_mesh.cli.migration.switch import commit_successor
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.errors import ChainError
+from loom_mesh.migration.formats import CHAIN_FORMATS
 from loom_mesh.migration.upgrade import (
     LastBlock,
     derive_upgraded_genesis,
@@ -30,7 +33,7 @@ from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
 from loom_mesh.network.udp import resolve_address
 from loom_mesh.node.data_directory import DataDirectory, publish_file
-from loom_mesh.node.identity import find_genesis_member, read_genesis
+from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.missed_blocks import download_missed_blocks, store_missed_blocks
 from loom_mesh.node.releases import read_active_release
 from loom_mesh.node.store_writer import StoreWriter
@@ -38,7 +41,7 @@ from loom_mesh.node.upgrade_records import BLOCK_RECORD_COUNT, MAX_RETRY_SECONDS
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.disk import CorruptStoreError
-from loom_mesh.stored_runs.interface import ReplayOptions
+from loom_mesh.stored_runs.interface import ReplayOptions, decode_genesis
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +57,9 @@ def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse
     if active is None or active.ended_genesis_seed != directory.read_genesis_header().seed:
         return
     directory.restore_store_links()
-    rules = ChainRules(read_genesis(directory))
+    version = directory.read_genesis_header().version
+    genesis: Any = decode_genesis(directory.genesis_path.read_bytes(), get_genesis_type(version))
+    rules = CHAIN_FORMATS[version].rules_type(genesis)
     records = UpgradeRecords(directory, rules.genesis.run_id)
     last = records.read_record(RecordKind.END, functools.partial(verify_run_end, rules))
     if last is None or last.upgrade.protocol_version != PROTOCOL_VERSION:
@@ -113,7 +118,8 @@ def _try_complete_store(
 ) -> bool:
     """A false record of the successor's start ends the earlier release's download. Return whether blocks were added."""
     with contextlib.suppress(ChainError, CorruptStoreError), directory.open_store() as store:
-        archive, records = Archive(rules, store), UpgradeRecords(directory, rules.genesis.run_id)
+        archive = CHAIN_FORMATS[rules.genesis.version].archive_type(rules, store)
+        records = UpgradeRecords(directory, rules.genesis.run_id)
         epochs = range(max(1, last.state.epoch + 1 - BLOCK_RECORD_COUNT), last.state.epoch + 1)
         for epoch, entry in zip(epochs, map(archive.find_entry, epochs), strict=True):
             if entry is None or archive.list_missing_parts(entry):

@@ -19,9 +19,16 @@ from loom_mesh.stored_runs.genesis_5.audit.light_client import LightClient
 from loom_mesh.stored_runs.genesis_5.audit.remote_archive import RemoteArchive
 from loom_mesh.stored_runs.genesis_5.audit.summaries import list_credits, summarize_entry, summarize_genesis
 from loom_mesh.stored_runs.genesis_5.audit.update_pool import LearnerFactory
-from loom_mesh.stored_runs.genesis_5.audit.verify import check_snapshots, replay_update, verify_chain
+from loom_mesh.stored_runs.genesis_5.audit.verify import (
+    check_snapshots,
+    find_merging_epoch,
+    replay_update,
+    verify_chain,
+)
+from loom_mesh.stored_runs.genesis_5.chain.accounts import list_all_accounts
 from loom_mesh.stored_runs.genesis_5.chain.genesis import Genesis
 from loom_mesh.stored_runs.genesis_5.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
+from loom_mesh.stored_runs.genesis_5.chain.open_credit import count_registered_owners
 from loom_mesh.stored_runs.genesis_5.chain.records import Block, LateProof, LedgerEntry
 from loom_mesh.stored_runs.genesis_5.chain.state import ChainState
 from loom_mesh.stored_runs.genesis_5.chain.transition import ChainRules
@@ -143,6 +150,21 @@ class Genesis5Reader:
     def verify_credits(self, epoch: int, has_late_proofs: bool = True) -> list[CreditView]:
         state = self.verify_state(epoch)
         return list_credits(self.add_late_credit(state) if has_late_proofs else state)
+
+    def verify_admission_ids(self, epoch: int) -> dict[str, str]:
+        """By key hash, both in hexadecimal."""
+        accounts = list_all_accounts(self.verify_state(epoch))
+        return {account.key_hash.hex(): account.admission_id.hex() for account in accounts}
+
+    def count_unproved_members(self, epoch: int) -> int:
+        """Return how many members of a finished run have tasks without a proof."""
+        state = self.add_late_credit(self.verify_state(epoch))
+        return count_registered_owners(state, state.open_tasks) if state.is_finished else 0
+
+    def find_merging_epoch(self, epoch: int, group: int) -> int:
+        """Return the epoch of the merged update that holds this one, or else `epoch`."""
+        is_merged = group in self.read_entry(epoch).merged_groups
+        return epoch if is_merged else find_merging_epoch(self.archive, epoch, group)
 
     def load_weights(self, epoch: int, options: ReplayOptions, track_progress: ProgressTracker) -> EpochWeights:
         tip = load_verified_tip(self.archive, self.bind_learner(options)(), epoch, track_progress)

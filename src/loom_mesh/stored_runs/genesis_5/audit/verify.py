@@ -114,6 +114,18 @@ def verify_chain(
     return result
 
 
+def find_merging_epoch(source: ChainSource, epoch: int, group: int) -> int:
+    """Return the epoch of the merged update into which the residual of an omitted one passes, or else `epoch`."""
+    parent = load_verified_state(source, epoch - 1)
+    start_epochs = parent.assignments[0].residual_start_epochs[group : group + 1]
+    last_epoch = min(epoch + MAX_OMITTED_EPOCHS, source.read_latest_epoch())
+    for entry, state in iterate_ledger(source, last_epoch, parent):
+        is_same_residual = state.recent[-1].assignment.residual_start_epochs[group : group + 1] == start_epochs
+        if is_same_residual and group in list_merged_groups(entry.manifest):
+            return state.epoch
+    return epoch
+
+
 def replay_update(
     source: ChainSource,
     create_learner: LearnerFactory,

@@ -63,6 +63,11 @@ def list_owned_epochs(row: OpenTasks, key_hash: bytes) -> list[int]:
     return list(select_members(mask, get_window(row)))
 
 
+def count_registered_owners(state: ChainState, rows: Iterable[OpenTasks]) -> int:
+    owners = {key_hash for row in rows for key_hash in _unpack_table(_OWNER, row.owners)}
+    return sum(state.get_key_hash(node_id) in owners for node_id in state.registry)
+
+
 def _update_owners(row: OpenTasks, masks: Mapping[bytes, int]) -> OpenTasks:
     """Replace the masks of some keys. An added task restarts the expiry of its owner's tasks in `row`."""
     owners, visit_counts = _unpack_table(_OWNER, row.owners), _unpack_table(_VISIT_COUNT, row.visit_counts)

@@ -1,0 +1,31 @@
+# A restored node signed twice, although running peers held its signatures
+
+**Found by** an independent tester, on real processes, and by a review of the traffic budget.
+
+**Symptom.** Two of five nodes crashed, and a third was restored from a disk snapshot of the open epoch. It proposed and voted again within
+5 s, and was banned if its two proposals differed. The only public node of a mesh always did so.
+
+**Cause.** The [rollback check](disk-snapshots.md) asked only the first two aggregators of the prepare vote, and ended after two unanswered
+queries. The vote itself had moved on to other relays. A sole public node asked nobody, no aggregator of a commit vote was asked, and a
+full window refused the reply.
+
+**Fix.**
+- The check follows the candidates of the prepare and the commit vote as the vote did. A silent or restarted one is replaced by the next.
+- It also asks the peers that confirmed the ledger, and ends only once a member has answered. Until then it repeats, with a bounded backoff.
+- A report holds the lock that the log lacks. That restores a lost lock, and the node's own signature in it proves the rollback.
+- Queries and reports are charged like a node's own votes, and a refused query is no attempt.
+- After a restart of all nodes, the same query replaces the polls. The public nodes divide the registry, so that two ask each member.
+  Random samples of twelve missed a given member behind NAT with a probability of about 9% at 20% public nodes (calculated).
+
+| Considered | Why not |
+|---|---|
+| Wait for every peer that has answered a poll | One hostile peer would keep the node from voting |
+| Replace restarted candidates after a restart of all nodes too | Every node would open a path to each of up to 34 candidates |
+| Sign nothing in the open epoch after a start | A restarted bare quorum would never resume |
+
+**Cost.** About seven queries per start instead of two. The query names what the log holds, so an honest report is now empty.
+
+**Not covered.** A peer that holds a signature but answers no query in time, while another member answers without it.
+
+**Test.** `tests/consensus/test_rollback_check.py`: crashed aggregators, silent peers, full windows, the commit vote, the sole public node
+and the coverage of the registry. A simulated restore of 59 of 60 nodes forked neither before nor after the change, on four seeds.
