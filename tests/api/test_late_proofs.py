@@ -12,7 +12,10 @@ from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.main import main
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.proofs import iterate_late_proofs
-from loom_mesh.storage.archive import LATE_PROOFS_KEY
+from loom_mesh.node.options import NodeOptions
+from loom_mesh.observer.runtime import create_follower
+from loom_mesh.storage.archive import LATE_PROOFS_KEY, Archive
+from loom_mesh.storage.memory import MemoryStore
 
 
 def finish_chain(create_stored_chain, monkeypatch):
@@ -66,3 +69,16 @@ def test_requests_verify_late_proofs_only_once_they_change(create_stored_chain, 
         assert fetch_json(url, "/v1/overview", dict)["leaderboard"][0]["credit"] == 2
     assert fetch_json(url, "/v1/credits?epoch=2", CreditsView).nodes[0].credit == 0
     assert verify_signature.call_count == 1
+
+
+def test_observer_takes_the_late_proofs_of_every_source(create_stored_chain, start_api, monkeypatch, tmp_path):
+    (cut_off, _), (chain, proof) = (finish_chain(create_stored_chain, monkeypatch) for _ in range(2))
+    archive, urls = Archive(chain.archive.rules, MemoryStore()), [start_api(cut_off), start_api(chain)]
+    observer = create_follower(archive, chain.learner, urls, None, NodeOptions(tmp_path))
+    for proofs in ([], [proof]):
+        chain.archive.write_values({LATE_PROOFS_KEY: proofs})
+        for source in observer.sources:
+            observer.poll_source(source)
+        while observer.advance_tip():
+            pass
+        assert (observer.get_status().phase, archive.read_late_proofs()) == ("finished", proofs)

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import functools
+import threading
 import time
 from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
 import pytest
 
-from loom_mesh.api import http_client, restoration
+from loom_mesh.api import history as history_module
+from loom_mesh.api import http_client, restoration, resumable_work
 from loom_mesh.api.history import NodeReader, RetiredRunView, create_node_history
 from loom_mesh.audit import checkpoint_builder
 from loom_mesh.audit.summaries import summarize_entry
@@ -164,3 +166,57 @@ def test_suspension_during_a_job_does_not_block_old_epochs_for_hours(monkeypatch
     with (budget := restoration.TimeBudget()).charge_time():
         clock.seconds += 8 * 3600
     assert budget.get_throttle_seconds() <= 120
+
+
+def test_slow_rebuild_gives_status_429_and_the_repeated_request_takes_it_over(stored_chain, start_api, monkeypatch):
+    can_continue, applied_epochs = threading.Event(), []
+
+    def advance_tip(learner, tip, adopted):
+        applied_epochs.append(tip.state.epoch + 1)
+        return can_continue.wait(120) and stored_chain.tips[tip.state.epoch + 1]
+
+    monkeypatch.setattr(stored_chain.archive, "advance_tip", advance_tip)
+    monkeypatch.setattr(resumable_work, "RESPONSE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(resumable_work, "RESUMPTION_TIMEOUT_SECONDS", 120)
+    request = start_api(stored_chain), "/v1/checkpoints/1/weights", 2**30, 30
+    try:
+        for _ in range(20):  # More than the limit of waiting requests.
+            with pytest.raises(http_client.NodeBusyError, match="still rebuilds"):
+                next(http_client.send_request(*request))
+    finally:
+        can_continue.set()
+    assert b"".join(http_client.stream_response(*request)) and applied_epochs == [1]
+
+
+def test_work_that_no_request_takes_over_is_cancelled_and_releases_its_resources(monkeypatch):
+    monkeypatch.setattr(resumable_work, "RESPONSE_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(resumable_work, "RESUMPTION_TIMEOUT_SECONDS", 0.01)
+
+    async def abandon_work():
+        is_released = asyncio.Event()
+
+        async def run_work(resources):
+            resources.callback(is_released.set)
+            await asyncio.Event().wait()
+
+        with pytest.raises(restoration.RestorationPendingError):
+            async with contextlib.AsyncExitStack() as resources:
+                await resumable_work.ResumableWork().wait_for_result(1, run_work, resources)
+        await asyncio.wait_for(is_released.wait(), 60)
+
+    asyncio.run(abandon_work())
+
+
+def test_requests_that_wait_for_old_entries_are_limited(create_stored_chain, monkeypatch):
+    chain = create_stored_chain()
+    chain.fetch_epoch = lambda *_: True
+    monkeypatch.setattr(history_module, "MAX_WAITING_READ_COUNT", 1)
+    monkeypatch.setattr(history_module, "RESTORATION_TIMEOUT_SECONDS", 3600)
+
+    async def request_entries():
+        with contextlib.closing(create_node_history(NodeReader(chain), chain.learner)) as history:
+            requests = [asyncio.create_task(history.restore_entry(epoch)) for epoch in (1, 2)]
+            (refused,), _ = await asyncio.wait(requests, timeout=30, return_when=asyncio.FIRST_COMPLETED)
+            assert isinstance(refused.exception(), restoration.RestorationPendingError)
+
+    asyncio.run(request_entries())

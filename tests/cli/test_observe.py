@@ -1,9 +1,22 @@
+import argparse
 import re
 import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
+
+from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli import observe
+from loom_mesh.cli.files import write_json
+from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.node.first_start import is_local_store
+from loom_mesh.node.identity import read_genesis
+from loom_mesh.node.options import NodeOptions
+from loom_mesh.observer.runtime import create_follower
+from loom_mesh.storage.archive import Archive
 
 
 def test_invalid_options_are_refused_before_anything_is_stored(run_loom, stored_chain, start_api):
@@ -40,3 +53,41 @@ def test_observer_process_keeps_a_history_that_verifies_and_restarts_after_a_kil
             assert is_killed or process.wait(60) == 0
     assert run_loom(f"verify default --device numpy --workers 1 --run-id {stored_chain.run_id}").exit_status == 0
     assert not Path("default/node.key").exists()
+    directory = DataDirectory(Path("default"))
+    assert is_local_store(directory, directory.store_path)
+
+
+def test_first_start_does_not_wait_for_a_source_that_is_catching_up(
+    stored_chain, create_stored_chain, start_api, monkeypatch
+):
+    (lagging := create_stored_chain()).status_fields = {"is_caught_up": False}
+    monkeypatch.setattr(observe, "FIRST_TURN_SECONDS", 0.01)  # The healthy source then needs several turns too.
+    urls, checkpoint = [start_api(lagging), start_api(stored_chain)], (5, stored_chain.tips[5].state.block_hash)
+    arguments = argparse.Namespace(observe=urls, run_id=stored_chain.run_id, trusted_checkpoint=checkpoint)
+    assert observe._fetch_genesis(arguments) == stored_chain.genesis
+
+
+@pytest.fixture
+def successor_genesis(run_loom, stored_chain):
+    write_json(Path("member.json"), stored_chain.genesis.members[0])
+    assert run_loom("migrate", stored_chain.directory.path, "--device=numpy", "--members=member.json").exit_status == 0
+    return read_genesis(stored_chain.directory)
+
+
+def test_genesis_with_an_oversized_integer_has_no_run_id(successor_genesis):
+    document = msgspec.json.decode(msgspec.json.encode(successor_genesis))
+    document["predecessor"]["state"]["controls"][0][0] = 10**30
+    with pytest.raises(ValueError, match="64 bits"):
+        _ = msgspec.json.decode(msgspec.json.encode(document), type=Genesis).run_id
+
+
+@pytest.mark.xfail(strict=True, reason="An observer downloads no run that its own continues")
+def test_observer_of_a_successor_serves_the_predecessor(successor_genesis, stored_chain, start_api, tmp_path):
+    with stored_chain.directory.open_store() as store:
+        archive = Archive(ChainRules(successor_genesis), store)
+        options = NodeOptions(tmp_path, keeps_history=True)
+        follower = create_follower(archive, stored_chain.learner, [start_api(stored_chain)], None, options)
+        follower.poll_source(follower.sources[0])
+        while follower.advance_history():
+            pass
+        assert follower.find_retired_run(stored_chain.genesis.run_id)

@@ -13,8 +13,9 @@ from loom_mesh.api.http_client import ApiError, NodeBusyError, fetch_json
 from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.api.views import CheckpointView, describe_credits, describe_overview
 from loom_mesh.audit.light_client import LightClient
+from loom_mesh.audit.verify import replay_update
 from loom_mesh.chain.checkpoints import Tip
-from loom_mesh.chain.records import ExpiredAccount
+from loom_mesh.chain.records import ExpiredAccount, PaceDeclaration
 from loom_mesh.errors import ChainError
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.archive import Archive
@@ -148,3 +149,18 @@ def test_verify_warns_of_a_node_that_lacks_old_epochs(run_loom, create_stored_ch
     chain.status_fields = {"lacks_history": lacks_history}
     result = run_loom(f"verify {start_api(chain)} --device numpy --workers 1")
     assert (result.exit_status, "--keep-history" in result.stderr) == (0, lacks_history)
+
+
+def test_replayed_block_must_precede_the_trusted_checkpoint(stored_chain, create_stored_chain):
+    fork = create_stored_chain().append_epochs(2)
+    fork.append_epoch(body=[PaceDeclaration(1000)])
+    stored_chain.archive.write_values({"entry/3": fork.archive.read_entry(3)})
+    stored_chain.archive.trusted_checkpoint = 6, stored_chain.tip.state.block_hash
+    with pytest.raises(ChainError, match="epoch 3: the source has hash"):
+        replay_update(stored_chain.archive, stored_chain.create_learner, 3, 0)
+
+
+def test_replay_selects_the_latest_epoch_that_has_merged_its_group(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    chain.append_epoch(contributors=[(1,), (1,)])
+    assert "epoch 1, group 0 replays" in run_loom("replay --device numpy --workers 1", chain.directory.path).stdout

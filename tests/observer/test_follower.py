@@ -1,8 +1,12 @@
 """An observer follows stored chains through their HTTP API, one step at a time."""
 
+import asyncio
 import contextlib
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -12,24 +16,28 @@ from loom_mesh.api import http_client
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.http_client import ApiError, stream_response
+from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.audit.live_reader import LiveReader
-from loom_mesh.chain.records import Upgrade, list_part_digests
+from loom_mesh.chain.records import PaceDeclaration, Upgrade, list_part_digests
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.node import clock as node_clock
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.options import NodeOptions
-from loom_mesh.observer import follower as follower_module
+from loom_mesh.observer import clock as observer_clock
 from loom_mesh.observer import sources
+from loom_mesh.observer.loss_check import LossCheck
 from loom_mesh.observer.replica import UntrustedStoreError
-from loom_mesh.observer.runtime import create_follower
+from loom_mesh.observer.runtime import create_follower, serve_observer_api
 from loom_mesh.storage.archive import Archive
+
+UNREACHABLE_URL = "http://127.0.0.1:1"
 
 
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    for module in (follower_module, sources):
-        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(observer_clock, "get_time", clock.monotonic)
     return clock
 
 
@@ -42,7 +50,7 @@ def open_observer(tmp_path):
         def open_follower(chain, *urls, checkpoint=None, keeps_history=False):
             cleanup.close()
             archive = Archive(ChainRules(chain.genesis), cleanup.enter_context(DataDirectory(path).open_store()))
-            options = NodeOptions(path, keeps_history=keeps_history)
+            options = NodeOptions(path, keeps_history=keeps_history, loss_interval_epochs=8)
             follower = create_follower(archive, chain.learner, urls, checkpoint, options)
             follower.learner = chain.learner
             return follower
@@ -52,9 +60,19 @@ def open_observer(tmp_path):
 
 def run_steps(follower, clock, elapsed_seconds=2):
     clock.now += elapsed_seconds
+    for source in follower.sources:
+        follower.poll_source(source)
     while follower.advance_tip():
         pass
     return follower.get_status()
+
+
+def request_route(follower, path):
+    async def send_request():
+        async with serve_observer_api(Monitor(follower, follower.learner), follower, ("127.0.0.1", 0)) as (host, port):
+            return await asyncio.to_thread(b"".join, http_client.send_request(f"http://{host}:{port}", path, 2**24, 60))
+
+    return asyncio.run(send_request())
 
 
 def get_checkpoint(chain, epoch):
@@ -259,7 +277,210 @@ def test_migrated_source_supplies_the_last_epochs_and_is_not_followed_further(
 
 
 def test_upgrade_names_the_release(stored_chain, open_observer):
-    follower = open_observer(stored_chain, "http://127.0.0.1:1")
+    follower = open_observer(stored_chain, UNREACHABLE_URL)
     state = replace(follower.tip.state, is_finished=True, upgrade=Upgrade(4, "0.5.0"))
     follower._replica.tip = follower.tip._replace(state=state)
     assert "install loom-mesh 0.5.0" in follower.get_status().upgrade_notice
+
+
+def test_stored_chain_is_compared_with_the_trusted_checkpoint_without_a_source(
+    stored_chain, start_api, open_observer, clock
+):
+    run_steps(open_observer(stored_chain, start_api(stored_chain)), clock)
+    with pytest.raises(UntrustedStoreError, match="epoch=5"):
+        open_observer(stored_chain, UNREACHABLE_URL, checkpoint=(5, bytes(32)))
+
+
+@pytest.mark.parametrize("epoch", [1, 7], ids=["skipped", "later"])
+def test_no_epoch_is_served_until_the_trusted_checkpoint_is_proven(
+    stored_chain, start_api, open_observer, clock, epoch
+):
+    run_steps(open_observer(stored_chain, url := start_api(stored_chain)), clock)
+    checkpoint = get_checkpoint(stored_chain.append_epochs(1), epoch)
+    follower = open_observer(stored_chain, UNREACHABLE_URL, checkpoint=checkpoint)
+    assert "--trusted-checkpoint" in run_steps(follower, clock, 3600).stall_reason
+    with pytest.raises(ApiError, match=r"503.*--trusted-checkpoint"):
+        request_route(follower, "/v1/checkpoints/6")
+    assert run_steps(open_observer(stored_chain, url, checkpoint=checkpoint), clock).is_caught_up
+    follower = open_observer(stored_chain, UNREACHABLE_URL, checkpoint=checkpoint)  # The proof is stored.
+    assert request_route(follower, "/v1/checkpoints/6")
+
+
+def test_slow_status_is_abandoned_and_named(stored_chain, start_api, open_observer, clock, slow_routes):
+    follower = open_observer(stored_chain, start_api(stored_chain), slow_url := start_api(stored_chain))
+    slow_routes[slow_url, "/v1/status"] = 100, False
+    status = run_steps(follower, clock)
+    assert (status.finalized_epoch, status.source_warnings) == (6, ("source 2 does not answer",)) and clock.now < 10
+
+
+def test_hanging_poll_does_not_stop_the_other_source(stored_chain, start_api, open_observer, monkeypatch):
+    follower, is_done = open_observer(stored_chain, UNREACHABLE_URL, start_api(stored_chain)), threading.Event()
+    monkeypatch.setattr(follower.sources[0], "fetch_claim", lambda: is_done.wait() and follower.sources[1].claim)
+    with ThreadPoolExecutor(4) as executor:
+        loops = [executor.submit(loop) for loop in follower.list_loops()]
+        try:
+            deadline = time.monotonic() + 120
+            while not follower.get_status().is_caught_up:
+                assert time.monotonic() < deadline
+                time.sleep(0.05)
+        finally:
+            follower.request_stop()
+            is_done.set()
+    assert [loop.exception() for loop in loops] == [None] * 4
+
+
+def test_slow_source_gives_way_to_a_fast_one(stored_chain, start_api, open_observer, clock, slow_routes):
+    follower = open_observer(stored_chain, slow_url := start_api(stored_chain), start_api(stored_chain))
+    run_steps(follower, clock)
+    slow_routes[slow_url, "/v1/checkpoints"], start_time = (3, False), clock.now
+    for _ in range(5):
+        stored_chain.append_epoch()
+        status = run_steps(follower, clock, 0)
+    assert status.finalized_epoch == 11 and clock.now - start_time < 4
+
+
+def test_lag_that_does_not_fall_is_a_stall(stored_chain, start_api, open_observer, clock):
+    follower = open_observer(stored_chain, start_api(stored_chain))
+    epoch_seconds = run_steps(follower, clock).epoch_seconds
+    stored_chain.append_epochs(3)
+    for _ in range(12):  # The observer gains one epoch in the time in which the run does.
+        clock.now += 2 * epoch_seconds
+        stored_chain.append_epoch()
+        follower.poll_source(follower.sources[0])
+        follower.advance_tip(), follower.advance_tip()
+    assert "more slowly than the run" in follower.get_status().stall_reason
+    assert run_steps(follower, clock).stall_reason is None
+
+
+def create_source(chain, **claims):
+    """Return a node that serves `chain`, and reports `claims`, which may change later, in its status."""
+
+    class Node:
+        def __getattr__(self, name):
+            return getattr(chain, name)
+
+        def get_status(self):
+            return replace(chain.get_status(), **self.claims)
+
+    (node := Node()).claims = claims
+    return node
+
+
+def test_any_source_confirms_the_tip(stored_chain, start_api, open_observer, clock):
+    urls = start_api(create_source(stored_chain, is_caught_up=False)), start_api(stored_chain)
+    assert run_steps(open_observer(stored_chain, *urls), clock).is_caught_up
+
+
+def test_frozen_source_does_not_confirm_a_tip_that_another_has_passed(stored_chain, start_api, open_observer, clock):
+    frozen = create_source(stored_chain, finalized_epoch=6, finalized_hash=stored_chain.tip.state.block_hash.hex())
+    follower = open_observer(stored_chain, start_api(stored_chain), start_api(frozen))
+    run_steps(follower, clock)
+    stored_chain.append_epochs(3)
+    clock.now += 3600
+    for source in follower.sources:
+        follower.poll_source(source)
+    assert not follower.get_status().is_caught_up
+
+
+def test_observers_do_not_renew_each_others_confirmation(stored_chain, start_api, open_observer, clock):
+    first = open_observer(stored_chain, start_api(stored_chain))
+    run_steps(first, clock)
+    first.sources[0]._url = start_api(first)  # The shortest cycle.
+    first.sources[0].node.url = first.sources[0]._url
+    statuses = [run_steps(first, clock, first.get_status().epoch_seconds) for _ in range(20)]
+    assert statuses[0].is_caught_up and not statuses[-1].is_caught_up
+
+
+def test_confirmation_ages_during_a_system_suspension(stored_chain, start_api, open_observer, monkeypatch):
+    follower = open_observer(stored_chain, start_api(stored_chain))
+    monkeypatch.setattr(observer_clock, "_TIME", node_clock.SuspendAwareTime(lambda: 0.0))
+    monkeypatch.setattr(node_clock, "time", wall_clock := SimpleNamespace(time=lambda: 0.0))
+    assert run_steps(follower, SimpleNamespace(now=0)).is_caught_up
+    wall_clock.time = lambda: 3600.0
+    assert not follower.get_status().is_caught_up
+
+
+def test_unused_source_on_another_chain_is_named(stored_chain, start_api, open_observer, clock):
+    urls = start_api(stored_chain), start_api(create_source(stored_chain, finalized_hash="00" * 32))
+    run_steps(follower := open_observer(stored_chain, *urls), clock)
+    (warning,) = run_steps(follower, clock).source_warnings
+    assert warning.startswith("source 2") and "forked" in warning
+
+
+@pytest.mark.parametrize("setting", ["daily_traffic_bytes", "pace"])
+def test_stall_starts_after_three_usual_epochs(create_stored_chain, start_api, open_observer, clock, setting):
+    if setting == "pace":
+        chain, epoch_seconds = create_stored_chain(), 1000
+        chain.append_epoch(body=[PaceDeclaration(1000 * epoch_seconds)])
+    else:
+        chain = create_stored_chain(daily_traffic_bytes=10**6).append_epochs(1)
+        epoch_seconds = chain.genesis.plan.min_epoch_seconds
+    run_steps(follower := open_observer(chain, start_api(chain)), clock)
+    assert run_steps(follower, clock, 2.9 * epoch_seconds).stall_reason is None
+    assert run_steps(follower, clock, 0.2 * epoch_seconds).stall_reason
+
+
+def test_stall_of_short_epochs_has_no_minimum_time(stored_chain, start_api, open_observer, clock):
+    run_steps(follower := open_observer(stored_chain, start_api(stored_chain)), clock)
+    for _ in range(3):
+        stored_chain.append_epoch()
+        run_steps(follower, clock, 1)
+    assert run_steps(follower, clock, 6).stall_reason
+
+
+def test_lost_delta_does_not_stop_the_tip(stored_chain, start_api, open_observer, clock, monkeypatch):
+    run_steps(follower := open_observer(stored_chain, start_api(stored_chain)), clock)
+    stored_chain.append_epoch()
+    monkeypatch.setattr(RemoteNode, "fetch_part", Mock(side_effect=ApiError("status 503")))
+    assert [run_steps(follower, clock, 60).finalized_epoch for _ in range(4)] == [6, 6, 6, 7]
+
+
+def test_damaged_old_state_is_fetched_again(stored_chain, start_api, open_observer, clock):
+    follower = open_observer(stored_chain, start_api(stored_chain), keeps_history=True)
+    run_steps(follower, clock)
+    stored_chain.append_epochs(follower.archive.layout.segment_epochs)
+    for _ in range(2):
+        run_steps(follower, clock)
+        while follower.advance_history():
+            pass
+    epoch = follower.archive.layout.segment_epochs
+    follower.archive.write_values({f"state/{epoch}": None})
+    url, path = start_api(follower), f"/v1/checkpoints/{epoch}/state"
+    with contextlib.suppress(ApiError):
+        list(stream_response(url, path, 2**24, 60))
+    follower.advance_history()
+    assert b"".join(stream_response(url, path, 2**24, 60)) == stored_chain.tips[epoch].state.encode_fields()
+
+
+@pytest.mark.parametrize(("true_loss", "expected_alarms"), [(2.0, ["divergence"]), (2.9, [])])
+def test_lowest_loss_of_a_source_counts_once_the_observer_has_measured_it(
+    stored_chain, start_api, open_observer, clock, monkeypatch, true_loss, expected_alarms
+):
+    run_steps(follower := open_observer(stored_chain, start_api(stored_chain)), clock)
+    source, monitor = follower.sources[0], Monitor(follower, stored_chain.learner)
+    loss_check, losses = LossCheck([source], follower.old_weights), [true_loss, 3.0]
+    monkeypatch.setattr(stored_chain.learner, "compute_validation_loss", lambda *_: losses.pop())
+    asyncio.run(monitor.evaluate_old_tip(follower.tip))
+    assert loss_check.fetch_claimed_tip(monitor.get_status().training) is None
+    source.claim = replace(source.claim, training=sources.LossClaim(2.0, 2))
+    tip = loss_check.fetch_claimed_tip(monitor.get_status().training)
+    assert serialize_weights(stored_chain, tip) == serialize_weights(stored_chain, stored_chain.tips[2])
+    asyncio.run(monitor.evaluate_old_tip(tip))
+    training = monitor.get_status().training
+    assert (list(training.alarms), training.lowest_loss, training.lowest_loss_epoch) == (expected_alarms, true_loss, 2)
+    assert loss_check.fetch_claimed_tip(training) is None
+
+
+def test_gap_in_the_observed_epochs_outlasts_a_restart(stored_chain, start_api, open_observer, clock):
+    run_steps(follower := open_observer(stored_chain, url := start_api(stored_chain)), clock)
+    assert follower.gap_end_epoch == 0
+    stored_chain.append_epochs(10)
+    run_steps(open_observer(stored_chain, url), clock)
+    assert open_observer(stored_chain, url).gap_end_epoch == 16
+
+
+def test_distant_old_weights_come_from_a_source_without_their_deltas(stored_chain, start_api, open_observer, clock):
+    run_steps(follower := open_observer(stored_chain, UNREACHABLE_URL, start_api(stored_chain)), clock)
+    follower.archive.layout.snapshot_bytes = 0
+    assert request_route(follower, "/v1/checkpoints/3/weights") == serialize_weights(stored_chain, stored_chain.tips[3])
+    assert not has_delta(follower, stored_chain, 1)

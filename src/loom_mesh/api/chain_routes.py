@@ -15,6 +15,7 @@ from loom_mesh.api import views
 from loom_mesh.api.history import History
 from loom_mesh.api.http_server import BodyStream, HttpError, Response, create_json_response
 from loom_mesh.api.restoration import list_missing_parts
+from loom_mesh.api.resumable_work import ResumableWork
 from loom_mesh.crypto.mountain_range import read_leaf_path
 from loom_mesh.errors import ChainError, MissingRecordError
 from loom_mesh.stored_runs.interface import EntrySummary, LedgerPage, get_store
@@ -42,8 +43,10 @@ class ChainRoutes:
         # Requests for the latest weights have their own limits, so that those for old epochs cannot block them.
         self._weight_transfers = [asyncio.Semaphore(MAX_WEIGHT_TRANSFER_COUNT) for _ in range(2)]
         self._history_requests = [asyncio.Semaphore(MAX_HISTORY_REQUEST_COUNT) for _ in range(2)]
+        self._work = ResumableWork()
 
     def close(self) -> None:
+        self._work.close()
         self.history.close()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
@@ -72,7 +75,7 @@ class ChainRoutes:
             case ["v1", "checkpoints", epoch, "parts", digest] if number := self._parse_epoch(epoch, end):
                 entry = await self._restore_entry(number, end)
                 if digest in map(bytes.hex, await self.run_job(lambda: list_missing_parts(reader, entry))):
-                    await self._admit_history_request(resources)
+                    await self._admit_history_request(resources.enter_context(contextlib.ExitStack()))
                     await self.history.restore_delta(entry)
                 return await self.run_job(lambda: self._read_blob(digest))
             case ["v1", "blobs", digest]:
@@ -128,19 +131,23 @@ class ChainRoutes:
     async def run_job(self, job: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, job)
 
-    async def _admit_history_request(self, resources: contextlib.AsyncExitStack, is_latest: bool = False) -> None:
+    async def _admit_history_request(self, resources: contextlib.ExitStack, is_latest: bool = False) -> None:
         if self._history_requests[is_latest].locked():
             message = f"{MAX_HISTORY_REQUEST_COUNT} requests for weights or missing parts are in progress; retry later"
             raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, message)
-        await resources.enter_async_context(self._history_requests[is_latest])
+        await _acquire_semaphore(self._history_requests[is_latest], resources)
 
     async def _load_weights(self, epoch: int, offset: str, resources: contextlib.AsyncExitStack) -> Response:
         if not re.fullmatch("[0-9]{1,15}", offset):
             raise HttpError(HTTPStatus.BAD_REQUEST, f"offset={offset[:100]!r} is not a number of bytes")
-        is_latest = self.history.find_current_tip(epoch) is not None
-        await self._admit_history_request(resources, is_latest)
-        await resources.enter_async_context(self._weight_transfers[is_latest])
-        builder, tip = self.history.get_builder(), await self.history.load_tip(epoch)
+
+        async def load_tip(work_resources: contextlib.ExitStack) -> Any:
+            is_latest = self.history.find_current_tip(epoch) is not None
+            await self._admit_history_request(work_resources, is_latest)
+            await _acquire_semaphore(self._weight_transfers[is_latest], work_resources)
+            return await self.history.load_tip(epoch)
+
+        builder, tip = self.history.get_builder(), await self._work.wait_for_result(epoch, load_tip, resources)
         # The encoding of a packed checkpoint is larger than the checkpoint, so only one tensor of it is held at a time.
         byte_count = await self.run_job(
             lambda: sum(memoryview(item).nbytes for item in builder.serialize_checkpoint(tip))
@@ -168,10 +175,23 @@ class ChainRoutes:
     ) -> Result:
         if self.history.find_current_tip(epoch):
             return await self.run_job(lambda: read(epoch))
-        await self._admit_history_request(resources)
-        if end.epoch:
-            await self._restore_entry(min(epoch + 1, end.epoch), end)
-        return await self.history.run_throttled_job(read, epoch)
+
+        async def read_old_state(work_resources: contextlib.ExitStack) -> Result:
+            await self._admit_history_request(work_resources)
+            if end.epoch:
+                await self._restore_entry(min(epoch + 1, end.epoch), end)
+            try:
+                return await self.history.run_throttled_job(read, epoch)
+            except MissingRecordError:  # The entry is intact, but not the stored state from which this one follows.
+                self.history.request_epoch(min(epoch + 1, end.epoch))
+                raise
+
+        return await self._work.wait_for_result((read, epoch), read_old_state, resources)
+
+
+async def _acquire_semaphore(semaphore: asyncio.Semaphore, resources: contextlib.ExitStack) -> None:
+    await semaphore.acquire()
+    resources.callback(semaphore.release)
 
 
 def _skip_bytes(buffers: Iterator[bytes | memoryview], byte_count: int) -> Iterator[memoryview]:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Generic, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
@@ -26,10 +26,12 @@ from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, Run
 
 IDLE_TIMEOUT_SECONDS = 30.0  # Without a request, the cached checkpoint is freed.
 RESTORATION_TIMEOUT_SECONDS = 20.0  # For one request, from its first missing delta on.
+MAX_WAITING_READ_COUNT = 24  # With the requests for old weights, they leave connections for the other routes.
 
 Result = TypeVar("Result")
 TipType = TypeVar("TipType")
 Arguments = TypeVarTuple("Arguments")
+TipDownloader = Callable[[int, int], Awaitable[Tip | None]]
 
 
 class RetiredRunView(NamedTuple):
@@ -77,15 +79,20 @@ class History(Generic[TipType]):
         fetch_epoch: Callable[[int, bool], bool],
         budget: TimeBudget | None = None,
         find_current_tip: Callable[[int], TipType | None] = lambda _: None,
+        download_tip: Callable[[int, int], Awaitable[TipType | None]] | None = None,
     ) -> None:
-        """`find_current_tip` returns the tip of an epoch if the node has it in memory."""
+        """`find_current_tip` returns the tip of an epoch if the node has it in memory.
+
+        `download_tip(epoch, base_epoch)` returns it from elsewhere, if that is faster than the deltas after the base.
+        """
         self.reader, self.get_builder = reader, functools.cache(create_builder)
-        self._fetch_epoch, self.find_current_tip = fetch_epoch, find_current_tip
+        self._fetch_epoch, self.find_current_tip, self._download_tip = fetch_epoch, find_current_tip, download_tip
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="api-history")
         self._ledger_executor = ThreadPoolExecutor(1, thread_name_prefix="api-ledger")
         self._cached_tip: TipType | None = None  # With it, reading the epochs in order costs one delta each.
         self._restorer = DeltaRestorer(reader, self.get_builder, fetch_epoch, budget)
         self._expiry_timer: asyncio.TimerHandle | None = None
+        self._waiting_reads = asyncio.Semaphore(MAX_WAITING_READ_COUNT)
 
     def close(self) -> None:
         self._restorer.close()
@@ -110,9 +117,14 @@ class History(Generic[TipType]):
             except ChainError:
                 if not self._fetch_epoch(epoch, False):
                     raise
-            if asyncio.get_running_loop().time() > deadline:
+            if asyncio.get_running_loop().time() > deadline or self._waiting_reads.locked():
                 raise RestorationPendingError(f"this node has asked its peers for {epoch=}; repeat the request")
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            async with self._waiting_reads:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    def request_epoch(self, epoch: int) -> None:
+        """Start to fetch the entry of `epoch`, and what its state depends on."""
+        self._fetch_epoch(epoch, False)
 
     async def restore_entry(self, epoch: int) -> EntrySummary:
         return await self.read_restored(epoch, lambda: self.reader.read_entry(epoch))
@@ -137,6 +149,8 @@ class History(Generic[TipType]):
             if not is_fetchable:
                 raise
             tip = await self.read_restored(0, load_nearest_tip)
+        if may_restore and self._download_tip:
+            tip = await self._download_tip(epoch, builder.get_epoch(tip)) or tip
         exact_tip = tip
         if epoch > builder.get_epoch(tip) + 1:
             with contextlib.suppress(ChainError):  # The loop fetches what is missing.
@@ -172,11 +186,15 @@ class History(Generic[TipType]):
             self._expiry_timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_SECONDS, self._cache_tip, None)
 
 
-def create_node_history(reader: NodeReader, learner: Learner, budget: TimeBudget | None = None) -> History[Tip]:
+def create_node_history(
+    reader: NodeReader, learner: Learner, budget: TimeBudget | None = None, download_tip: TipDownloader | None = None
+) -> History[Tip]:
     node = reader.node
 
     def find_current_tip(epoch: int) -> Tip | None:
         return tip if (tip := node.tip).state.epoch == epoch else None
 
     builder = ArchiveCheckpointBuilder(node.archive, lambda: learner)
-    return History(reader, lambda: builder, lambda *request: node.fetch_epoch(*request), budget, find_current_tip)
+    return History(
+        reader, lambda: builder, lambda *request: node.fetch_epoch(*request), budget, find_current_tip, download_tip
+    )

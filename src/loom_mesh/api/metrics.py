@@ -33,6 +33,7 @@ def format_metrics(status: NodeStatus, state: ChainState) -> str:
         ("caught_up", int(status.is_caught_up), "1 if this node has caught up with the mesh."),
         ("registered", int(status.is_registered), "1 if this node is in the registry."),
         ("stalled", int(status.stall_reason is not None or status.phase == "banned"), "1 in a stall, or after a ban."),
+        ("source_warnings", len(status.source_warnings), "An observer's sources that fail or disagree."),
         ("view", status.view, "Consensus view of the epoch in progress."),
         ("votes_held", status.votes_held, "Most votes seen on one topic of the current view."),
         ("votes_needed", status.votes_needed, "Size of a quorum."),

@@ -71,9 +71,17 @@ async def limit_time_share(share: float) -> AsyncIterator[None]:
 
 class Monitor:
     def __init__(
-        self, node: NodeView, learner: Learner, survey_losses: Callable[[], list[LossReport] | None] = list
+        self,
+        node: NodeView,
+        learner: Learner,
+        survey_losses: Callable[[], list[LossReport] | None] = list,
+        get_gap_end: Callable[[], int] = int,
     ) -> None:
-        """`survey_losses` asks further peers for their baselines, and returns None until it has their reports."""
+        """`survey_losses` asks further peers for their baselines, and returns None until it has their reports.
+
+        A node without peers passes `get_gap_end`, which returns the epoch after those that it has last missed.
+        """
+        self._get_gap_end = get_gap_end
         self.node, self.learner, self._survey_losses = node, learner, survey_losses
         self._config = node.archive.rules.genesis.config
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="evaluation")
@@ -154,8 +162,10 @@ class Monitor:
             state.merged_token_count,
             merged_share=sum(merged_counts) / update_count if update_count else None,
             alarms=alarms,
-            first_loss_epoch=baseline.first_epoch if baseline else None,
+            first_loss_epoch=max(baseline.first_epoch, self._get_gap_end()) if baseline else None,
         )
+        if baseline and lowest_loss < math.inf:
+            training = replace(training, lowest_loss=lowest_loss, lowest_loss_epoch=baseline.lowest_epoch)
         if (probe := self._latest_probe) and probe.epoch > (loss_epoch or 0) and probe.loss < MAX_REPORTED_LOSS:
             estimate = max(0.0, probe.loss + self._probe_offset)
             training = replace(training, estimated_loss=estimate, estimated_loss_epoch=probe.epoch)
@@ -193,6 +203,10 @@ class Monitor:
             pending_count=len(self._list_missing_epochs()),
             error=self._error,
         )
+
+    async def evaluate_old_tip(self, tip: Tip) -> None:
+        """Add the loss of a verified checkpoint to the curve and the baseline."""
+        await self._evaluate_tip(tip)
 
     async def _sample_tips(self, loss_interval_epochs: int, has_new_tip: asyncio.Event | None) -> None:
         epoch, evaluation, probe = None, None, None

@@ -3,14 +3,14 @@
 import contextlib
 import functools
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from pathlib import Path
 from urllib.parse import parse_qsl
 
 from loom_mesh.api import views
 from loom_mesh.api.chain_routes import ChainEnd, ChainRoutes
-from loom_mesh.api.history import History, NodeReader, create_node_history
+from loom_mesh.api.history import History, NodeReader, TipDownloader, create_node_history
 from loom_mesh.api.http_server import HttpError, Response, create_json_response, serve_http
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.monitor import Monitor
@@ -32,23 +32,35 @@ _DASHBOARD_FILES = {
 
 @contextlib.asynccontextmanager
 async def serve_api(
-    monitor: Monitor, address: Address, replay_options: ReplayOptions | None = None
+    monitor: Monitor,
+    address: Address,
+    replay_options: ReplayOptions | None = None,
+    is_trusted: Callable[[], bool] = lambda: True,
+    download_tip: TipDownloader | None = None,
 ) -> AsyncIterator[Address]:
     """Serve on the node's event loop until the context exits, and yield the bound address.
 
-    `replay_options` serve to rebuild the weights of retired runs.
+    `replay_options` serve to rebuild the weights of retired runs. No epoch is served until `is_trusted` returns True.
+    `History` describes `download_tip`.
     """
-    with contextlib.closing(_Routes(monitor, replay_options or ReplayOptions())) as routes:
+    with contextlib.closing(_Routes(monitor, replay_options or ReplayOptions(), is_trusted, download_tip)) as routes:
         async with serve_http(routes.handle_request, address) as bound_address:
             yield bound_address
 
 
 class _Routes:
-    def __init__(self, monitor: Monitor, replay_options: ReplayOptions) -> None:
+    def __init__(
+        self,
+        monitor: Monitor,
+        replay_options: ReplayOptions,
+        is_trusted: Callable[[], bool],
+        download_tip: TipDownloader | None,
+    ) -> None:
+        self._is_trusted = is_trusted
         self._monitor, self._node, self._genesis = monitor, monitor.node, monitor.node.archive.rules.genesis
         self._replay_options, self._budget = replay_options, TimeBudget()  # All runs share the budget.
         self._reader = NodeReader(monitor.node)
-        self._chain_routes = ChainRoutes(create_node_history(self._reader, monitor.learner, self._budget))
+        self._chain_routes = ChainRoutes(create_node_history(self._reader, monitor.learner, self._budget, download_tip))
         self._retired_routes: dict[str, tuple[ChainRoutes, ChainEnd]] = {}  # By run id.
 
     def close(self) -> None:
@@ -73,6 +85,11 @@ class _Routes:
         state, routes, route = self._node.tip.state, self._chain_routes, path.split("/")[1:] + arguments
         end = ChainEnd(state.epoch, state.history_peaks, None, lambda: self._node.get_status().is_caught_up)
         match route:
+            case ["v1", name, *_] if name not in ("status", "genesis") and not self._is_trusted():
+                message = (
+                    "this observer has yet to verify its chain against --trusted-checkpoint; retry or ask another node"
+                )
+                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
             case ["v1", "credits" | "checkpoints", "latest", *_] if not self._node.get_status().is_caught_up:
                 message = f"this node is catching up, so its finalized_epoch={state.epoch} may not be the latest"
                 raise HttpError(

@@ -33,6 +33,9 @@ class TrainingStatus(Struct, frozen=True):
     first_loss_epoch: int | None = (
         None  # Of the first evaluation by this node or its peers. Earlier losses are unknown.
     )
+    # What the divergence alarm compares with. An observer evaluates that epoch before it relies on the loss.
+    lowest_loss: float | None = None
+    lowest_loss_epoch: int | None = None
 
 
 class NodeStatus(Struct, frozen=True):
@@ -81,6 +84,7 @@ class NodeStatus(Struct, frozen=True):
     upgrade_notice: str | None = None  # The staged release, and the one that an upgrade of the run needs.
     is_observer: bool = False  # It has no key, so the fields on votes, traffic and credit are 0.
     source_warnings: tuple[str, ...] = ()  # An observer's sources that fail, or that have shown a fork.
+    confirmation_age_seconds: float | None = None  # Since a member last confirmed an observer's epoch as the latest.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)

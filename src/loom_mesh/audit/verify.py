@@ -17,6 +17,7 @@ from loom_mesh.audit.ledger import (
     load_verified_state,
     load_verified_tip,
 )
+from loom_mesh.audit.light_client import LightClient
 from loom_mesh.audit.merges import recompute_part
 from loom_mesh.audit.replay import Replayer, get_base_epoch
 from loom_mesh.audit.update_pool import LearnerFactory, SubmitUpdate, open_update_pool
@@ -133,7 +134,7 @@ def replay_update(
 
     If the block lacks the slice with the commitment, return instead the digests of a slice that averages the update.
     """
-    ((entry, state),) = iterate_ledger(source, epoch, load_verified_state(source, epoch - 1))
+    entry, state = LightClient(source).read_epoch(epoch)
     merged = state.recent[-1]
     if group >= (group_count := len(merged.commitments)):
         raise ValueError(f"{group=} must be below the {group_count=} of {epoch=}")

@@ -131,7 +131,10 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     @functools.cached_property
     def run_id(self) -> bytes:
         """The hash of checkpoint 0. Every signature of the run is bound to it."""
-        return hash_values("genesis", self)
+        try:
+            return hash_values("genesis", self)
+        except OverflowError:
+            raise ValueError("the genesis is malformed: it has an integer of more than 64 bits") from None
 
     @property
     def inherited_state(self) -> InheritedState:

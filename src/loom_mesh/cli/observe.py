@@ -2,9 +2,11 @@
 
 import argparse
 import logging
+import math
+from collections import deque
 from collections.abc import Callable
 
-from loom_mesh.api.http_client import ApiError
+from loom_mesh.api.http_client import ApiError, DeadlineError, limit_request_time
 from loom_mesh.api.status import NodeStatus
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli.data_locations import store_data_locations
@@ -19,6 +21,7 @@ from loom_mesh.node.options import NodeOptions
 
 logger = logging.getLogger(__name__)
 
+FIRST_TURN_SECONDS = 10.0  # Of each source at a first start. It doubles in each round.
 _MEMBER_OPTIONS = (
     "ticket invitation name genesis listen advertise outbound_only peer uplink hours daily_traffic weights_from"
 )
@@ -83,13 +86,19 @@ def _fetch_genesis(arguments: argparse.Namespace) -> Genesis:
 
     if not arguments.run_id:
         raise ValueError("the first --observe needs --run-id, because anyone can create a genesis; ask the operator")
-    urls = list(arguments.observe)
+    turns = deque((url, FIRST_TURN_SECONDS) for url in arguments.observe)
     while True:
+        url, seconds = turns.popleft()
         try:
-            with open_live_source(urls.pop(0), arguments.run_id, arguments.trusted_checkpoint) as reader:
+            with (
+                limit_request_time(seconds if turns else math.inf),
+                open_live_source(url, arguments.run_id, arguments.trusted_checkpoint) as reader,
+            ):
                 reader.verify_epoch(0)
                 return reader.genesis
         except (ApiError, ValueError) as error:
-            if not urls:
+            if not turns:
                 raise
             logger.warning("%s", error)
+            if isinstance(error, DeadlineError):
+                turns.append((url, 2 * seconds))

@@ -2,9 +2,7 @@
 
 import argparse
 
-from loom_mesh.audit.live_reader import LiveReader
-from loom_mesh.audit.verify import find_merging_epoch
-from loom_mesh.chain.records import list_merged_groups
+from loom_mesh.audit.run_readers import RecentReader
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_index
 from loom_mesh.cli.sources import (
@@ -13,6 +11,8 @@ from loom_mesh.cli.sources import (
     select_epoch,
     select_replay_workers,
 )
+
+MAX_SEARCHED_EPOCH_COUNT = 16
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,13 +29,13 @@ def run_command(arguments: argparse.Namespace) -> int:
             raise ValueError(f"{arguments.source} has no finalized epoch to replay")
         if arguments.epoch is None:  # The last blocks of a paused or finished run merge nothing.
             epoch = next((item for item in range(epoch, 0, -1) if reader.read_entry(item).part_digests), epoch)
+            recent_epochs = range(epoch, 0, -1)[:MAX_SEARCHED_EPOCH_COUNT]  # A block may merge only other groups.
+            epoch = next((item for item in recent_epochs if group in reader.read_entry(item).merged_groups), epoch)
         worker_count = select_replay_workers(reader, arguments, 1)
         options = create_replay_options(arguments, worker_count)
-        merging_epoch = epoch
-        if isinstance(reader, LiveReader) and group not in list_merged_groups(
-            reader.archive.read_entry(epoch).manifest
-        ):
-            merging_epoch = find_merging_epoch(reader.archive, epoch, group)
+        merging_epoch = reader.find_merging_epoch(epoch, group) if isinstance(reader, RecentReader) else epoch
+        if reader.trusted_checkpoint:  # The replay of an earlier release binds only the block's parent to it.
+            reader.verify_epoch(merging_epoch)
         replayed = reader.replay_update(merging_epoch, group, options, worker_count, create_progress_bar)
     omission = f" was omitted; its residual passes into epoch {merging_epoch}, which" * (merging_epoch != epoch)
     text = f"epoch {epoch}, group {group}{omission} replays bit-exactly"

@@ -10,7 +10,7 @@ from typing import Any
 
 from loom_mesh.api.remote_node import open_remote_run
 from loom_mesh.audit.live_reader import LiveReader
-from loom_mesh.audit.run_readers import create_run_reader, get_genesis_type, verify_block_hash
+from loom_mesh.audit.run_readers import RecentReader, create_run_reader, get_genesis_type, verify_block_hash
 from loom_mesh.cli.downloaded_run import DownloadedStore, open_downloaded_run
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.formatting import format_duration, print_warning
@@ -271,7 +271,7 @@ def select_epoch(reader: RunReader, epoch: int | None, allows_lag: bool = False)
 
 def _warn_of_idle_store(reader: RunReader, epoch: int) -> None:
     """Blocks carry no time, so only the files show that the directory's node has stopped or is cut off."""
-    if not (isinstance(reader, LiveReader) and isinstance(reader.source, DiskStore)):
+    if not (isinstance(reader, RecentReader) and isinstance(reader.source, DiskStore)):
         return
     write_times = []
     for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal"):

@@ -144,6 +144,12 @@ def _create_missing_log(directory: DataDirectory, store: DiskStore) -> None:
         create_initial_log(store)
 
 
+def mark_keyless_store(directory: DataDirectory, store: DiskStore) -> None:
+    """Let `is_local_store` recognize the store of an observer. The caller holds the lock."""
+    with contextlib.suppress(OSError):  # On a full disk, the previous markers stay valid.
+        _write_origin(directory, store.directory, None, has_key=False)
+
+
 def is_local_store(directory: DataDirectory, store_path: Path) -> bool:
     """Return whether a node wrote the store where it now is. A copy from elsewhere lacks the markers' identities."""
     paths = (path for _ in range(_MARKER_READ_ATTEMPT_COUNT) for path in _find_markers(directory, store_path))
@@ -183,12 +189,12 @@ def _read_origin(store_path: Path) -> _LogOrigin | None:
     return decode_value(read_mirror(store_path / _ORIGIN_FILE_NAME) or b"", _LogOrigin)
 
 
-def _write_origin(directory: DataDirectory, store_path: Path, log: bytes | None) -> None:
+def _write_origin(directory: DataDirectory, store_path: Path, log: bytes | None, has_key: bool = True) -> None:
     name = _MARKER_PREFIX + secrets.token_hex(8)
     paths = [parent / _format_marker_name(name, log) for parent in (store_path, directory.path)]
     for path in paths:
         write_atomic_file(path, b"")
-    origin = _LogOrigin(_read_public_key(directory), name, tuple(map(read_file_identity, paths)))
+    origin = _LogOrigin(_read_public_key(directory) if has_key else b"", name, tuple(map(read_file_identity, paths)))
     write_mirror(store_path / _ORIGIN_FILE_NAME, msgspec.msgpack.encode(origin))
     for parent in (store_path, directory.path):
         _delete_markers(parent, retained_paths=paths)
