@@ -49,11 +49,15 @@ def test_departures_after_the_seed_is_known_select_no_other_cut_and_no_lower_thr
     chain = create_chain(256, era_epochs=32, final_epoch=1000)
     advance_to_assignment(chain, 28)
     parent, expected = chain.state, chain.append_block().next_era
+    interleaved = list(itertools.chain(*zip(*expected.groups, strict=False)))  # So that every group stays viable.
     for leaver_count in (1, 9, 20, 38):
-        chain.state, leavers = parent, range(leaver_count)
+        chain.state, leavers = parent, interleaved[:leaver_count]
         era = chain.append_block(chain.create_departure(*leavers)).next_era
         assert era.groups == tuple(tuple(node for node in group if node not in leavers) for group in expected.groups)
         assert era.threshold >= expected.threshold
+    chain.state = parent
+    era = chain.append_block(chain.create_departure(*expected.groups[0][expected.threshold :])).next_era
+    assert era.group_count < expected.group_count and era.threshold > expected.threshold  # The limit of an early draw.
 
 
 def test_early_draw_has_the_strict_limit_and_keeps_the_schedule(create_chain):
@@ -133,3 +137,12 @@ def test_trusted_mesh_has_one_group_per_node_also_after_a_departure(create_chain
     chain.append_block(chain.create_departure(5))
     advance_to_assignment(chain, 9)
     assert sorted(get_latest_era(chain).groups) == [(node_id,) for node_id in chain.state.registry]
+
+
+@pytest.mark.parametrize(("node_count", "leaver_count"), [(5, 1), (20, 5)])
+def test_departures_from_a_trusted_mesh_start_one_era(create_chain, node_count, leaver_count):
+    chain = create_chain(node_count, max_hostile_fraction=0.0)
+    advance_to_assignment(chain, 2 * LAG_EPOCHS)
+    chain.append_block(chain.create_departure(*range(leaver_count)))
+    start_epochs = {chain.append_block().assignments[-1].era.start_epoch for _ in range(2 * LAG_EPOCHS)}
+    assert len(chain.state.registry) == node_count - leaver_count and len(start_epochs - {1}) == 1

@@ -54,12 +54,16 @@ def _count_notice_epochs(mesh: MeshConfig, state: ChainState) -> int:
     return min(NOTICE_EPOCHS, mesh.era_epochs // 8) * (1 + is_large)
 
 
+def _list_drawn_candidates(mesh: MeshConfig, state: ChainState) -> tuple[int, ...]:
+    """Without hostile nodes, groups have one member, so a departed candidate would leave one empty."""
+    candidates = select_candidates(state).nodes
+    return candidates if mesh.max_hostile_fraction else tuple(filter(set(state.registry).__contains__, candidates))
+
+
 def _order_candidates(genesis: Genesis, state: ChainState, is_founding: bool) -> tuple[bytes, tuple[int, ...]]:
     """Return the seed and the order of a draw. All draws among the founders repeat the first one."""
     beacon = derive_initial_beacon(genesis.seed) if is_founding else state.beacon
-    seed, candidates = hash_values("era", beacon, 1), select_candidates(state).nodes
-    if not genesis.config.mesh.max_hostile_fraction:  # A departed candidate would leave a group without a member.
-        candidates = tuple(filter(set(state.registry).__contains__, candidates))
+    seed, candidates = hash_values("era", beacon, 1), _list_drawn_candidates(genesis.config.mesh, state)
     if is_founding and genesis.predecessor:  # A node that stays away from an upgrade changes the later founders' ids.
         ranks = {node_id: hash_values("founder", seed, state.get_key_hash(node_id)) for node_id in candidates}
         return seed, tuple(sorted(candidates, key=ranks.__getitem__))
@@ -139,7 +143,7 @@ def _is_obsolete(mesh: MeshConfig, state: ChainState, era: Era) -> bool:
         return quiet_epoch_count >= FOUNDER_RELINK_EPOCHS[0] + 1 or state.epoch >= FOUNDER_RELINK_EPOCHS[-1]
     members, member_ids, classes, collectors, attesters = _index_members(era)
     relinked_count = int(np.count_nonzero(state.profiles.reachability[member_ids] != classes))
-    registry, frozen_nodes = set(state.registry), select_candidates(state).nodes
+    registry, frozen_nodes = set(state.registry), _list_drawn_candidates(mesh, state)
     candidates = registry.intersection(frozen_nodes)
     # Where a capture is possible, an early draw has fewer groups, so healthy groups are worth keeping.
     is_capturable = era.threshold <= count_hostile_nodes(era.candidate_count, mesh)
