@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.planner import create_epoch_settings, create_plan
-from loom_mesh.chain.task_sizes import MAX_TASK_SIZE_RATIO, estimate_min_task_seconds, limit_task_size
+from loom_mesh.chain.task_sizes import MAX_TASK_SIZE_RATIO, estimate_min_task_seconds, limit_task_sizes
 from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.resources import estimate_memory_needs
 from loom_mesh.cli.run_file import read_run_config
@@ -97,7 +97,7 @@ def test_sizes_that_follow_measured_speeds_keep_many_sequences(tmp_path, fixed_s
     count = configured_count = config.training.sequence_count * seconds / config.mesh.task_seconds
     for _ in range(200):
         speed = count * length / (count * length / 5000 + fixed_share * seconds)
-        count = limit_task_size(speed * seconds / length, configured_count)
+        (count,) = limit_task_sizes([speed * seconds / length], configured_count, is_duration_fixed=False)
     expected_count = max(5000 * (1 - fixed_share) * seconds / length, configured_count / MAX_TASK_SIZE_RATIO)
     assert count >= 5 and count == pytest.approx(expected_count, abs=1.5)
 

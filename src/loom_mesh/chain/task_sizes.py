@@ -9,6 +9,7 @@ omitted or attests its own `Lateness`, and recovers slowly. See journal/task-siz
 
 import itertools
 import math
+import statistics
 from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
@@ -27,7 +28,8 @@ from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 # replace one that crashes or withholds its signature.
 RESERVE_SHARE = 1 / 8
 SLOW_SPEED_SHARE = 0.95  # Of the pacing member's speed. Equal machines measure slightly different ones.
-MAX_TASK_SIZE_RATIO = 8  # Between a task size that follows the members' speeds and the configured one.
+MAX_TASK_SIZE_RATIO = 8  # Of the largest task to the median or configured one, and of the configured to the median.
+MAX_TASK_SIZE = 2**20  # As for a steered `sequence_count`.
 MAX_DURATION_STEP = 1.05
 MIN_MILLISECONDS = 20  # From there, a step survives the rounding.
 MIN_PERCENT, LATE_PERCENT, OMITTED_PERCENT = 50, -8, -4  # The lowest correction, and its steps.
@@ -62,10 +64,16 @@ def get_task_seconds(state: ChainState) -> float:
     return milliseconds / 1000 if controls.max_task_seconds and milliseconds else controls.task_seconds
 
 
-def limit_task_size(capacity: float, configured_count: float) -> int:
-    """Return the sequence count of a task for nodes that compute `capacity` sequences in its time."""
-    limited = min(max(capacity, configured_count / MAX_TASK_SIZE_RATIO), configured_count * MAX_TASK_SIZE_RATIO)
-    return max(1, round(limited))
+def limit_task_sizes(capacities: Sequence[float], configured_count: float, is_duration_fixed: bool) -> tuple[int, ...]:
+    """Return the sequence counts of the tasks for groups that compute `capacities` sequences in their time.
+
+    A declared speed includes a task's fixed work, so the sizes would fall to 1 if that exceeds an automatic duration.
+    All tasks then grow by the same factor, and so still end together.
+    """
+    median = statistics.median_low(capacities)
+    scale = 1 if is_duration_fixed else max(1, configured_count / MAX_TASK_SIZE_RATIO / median)
+    max_count = min(MAX_TASK_SIZE, MAX_TASK_SIZE_RATIO * max(configured_count, median))
+    return tuple(max(1, round(min(capacity * scale, max_count))) for capacity in capacities)
 
 
 def count_pacing_members(threshold: int, member_count: int) -> int:
@@ -114,11 +122,12 @@ def list_task_sizes(state: ChainState, era: Era, start_epochs: Sequence[int], co
     configured_count, speeds = controls.sequence_count * seconds / controls.task_seconds, _Speeds(state, config)
     percents = _get_era_feedback(state, era).percents
 
-    def select_size(group: int) -> int:
+    def compute_capacity(group: int) -> float:
         pace, share = speeds.find_pace(era, group, start_epochs[group]), percents.get(group, 100) / 100
-        return limit_task_size(pace * seconds / config.model.sequence_length * share, configured_count)
+        return pace * seconds / config.model.sequence_length * share
 
-    return tuple(map(select_size, range(era.group_count)))
+    capacities = list(map(compute_capacity, range(era.group_count)))
+    return limit_task_sizes(capacities, configured_count, is_duration_fixed=not controls.max_task_seconds)
 
 
 def rebase_corrections(

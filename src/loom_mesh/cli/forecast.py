@@ -6,7 +6,7 @@ from typing import NamedTuple
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
 from loom_mesh.chain.planner import SECONDS_PER_DAY, Plan
-from loom_mesh.chain.task_sizes import estimate_min_task_seconds, limit_task_size
+from loom_mesh.chain.task_sizes import estimate_min_task_seconds, limit_task_sizes
 from loom_mesh.cli.speedup_model import count_target_tokens, estimate_token_ratio, list_fixed_seconds
 from loom_mesh.learning.hyperparameters import SHARED_BATCH_INTERVAL, count_shared_sequences
 from loom_mesh.learning.memory import estimate_memory
@@ -64,10 +64,12 @@ def _count_task_tokens(
     mesh, sequence_count, length = config.mesh, config.training.get_sequence_count(), config.model.sequence_length
     if mesh.task_seconds and mesh.max_task_seconds:
         seconds = min(max(network_seconds, estimate_min_task_seconds(config)), mesh.max_task_seconds)
-        capacity = tokens_per_second * (seconds - overhead_seconds) // length
-        return length * limit_task_size(capacity, sequence_count * seconds / mesh.task_seconds)
+        capacity = max(1, tokens_per_second * (seconds - overhead_seconds) // length)
+        configured_count = sequence_count * seconds / mesh.task_seconds
+        return length * limit_task_sizes([capacity], configured_count, is_duration_fixed=False)[0]
     if mesh.task_seconds:
-        return length * limit_task_size(tokens_per_second * mesh.task_seconds / length, sequence_count)
+        capacity = tokens_per_second * mesh.task_seconds / length
+        return length * limit_task_sizes([capacity], sequence_count, is_duration_fixed=True)[0]
     return length * sequence_count
 
 
