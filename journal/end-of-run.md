@@ -61,3 +61,13 @@ are pending, and reports `pending_audit_count`. Its final checks replay the upda
 
 **The removal makes the false alarm rarer, not impossible.** An attacker in a pair still obtains a jury by a false mismatch, at any time of a run, and churn affects that jury in the same way. So 19% of the last cases are exposed
 instead of 97% (C). Jurors that fetch their bases would remove about half of the absences.
+
+## Protocol 4
+
+An undecided jury [no longer raises an alarm](audit-alarms.md), and a late auditor keeps its progress. The wait for one replay remains, and nothing further was built, for this reason:
+
+- Each task needs the residual of the one before, so a replay of `L` tasks takes `L` task times on any number of auditors.
+- A public sample cannot precede the sequence's last task, or the other groups know that they can forge. The replay therefore starts after it.
+- A secret auditor could replay during the era, but its own tasks fill the epoch. At its low priority it gets 17% of a core (calculated from the scheduler's weights), so it would have to give up its training, which also reveals it.
+
+So a run that ends sooner ends with that audit undecided. The option left is to exchange verdicts and juries after the last block, as late proofs of credit are; nodes would still have to stay for the replay.

@@ -80,6 +80,8 @@ the tests of the end caught. Now the fourth block without a task samples the res
 
 ## Mergers that have left
 
+Protocol 4 [replaced this rule](audit-alarms.md).
+
 A case without a verdict raised an alarm even if no holder of its inputs remained. That needs tiny groups: with one node each, 30% churn an hour and epochs
 of 42 s, it is 5% of the sampled merges, and was 3% before the delay above (calculated, with a tenth of silent auditors).
 

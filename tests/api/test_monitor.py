@@ -54,7 +54,7 @@ def test_status_and_metrics_show_loss_throughput_and_the_end(create_stored_chain
     chain.append_epochs(2)
     training = wait_for_training(url, lambda training: training.loss_epoch == 2)
     assert training.loss == chain.learner.compute_validation_loss(chain.learner.get_weights(chain.tip.checkpoint))
-    assert (training.token_count, training.merged_share, training.alarms) == (2 * 2 * 8 * 32, 1, {})
+    assert (training.token_count, training.merged_share, training.alarms) == (2 * 2 * (8 - 1) * 32, 1, {})
     assert training.remaining_seconds * training.tokens_per_second == pytest.approx(4 * training.token_count)
     assert f"loom_validation_loss {training.loss}" in fetch_metric_lines(url)
     assert main(["status", url]) == 0

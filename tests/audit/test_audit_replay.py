@@ -36,7 +36,7 @@ WITHOUT_FIRST_SLICE = ((), (0, 1))  # The first slice carries the commitment of 
 
 
 def audit_first_update(chain):
-    return replay_case(chain.archive, chain.learner, AuditCase(1, 1, 0, 1, ()), lambda: False)
+    return next(filter(None, replay_case(chain.archive, chain.learner, AuditCase(1, 1, 0, 1, ()), lambda: False)), None)
 
 
 def attest_statement(chain, epoch, group, statement):

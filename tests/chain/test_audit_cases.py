@@ -26,6 +26,10 @@ def list_merge_cases(state):
     return [case for case in state.audits.pending if case.merge_role]
 
 
+def count_undecided_cases(state):
+    return state.audits.dropped_count + state.audits.abandoned_count
+
+
 def find_case(state, case):
     return next((item for item in state.audits.pending if (item.epoch, item.role) == (case.epoch, case.role)), None)
 
@@ -50,13 +54,13 @@ def test_replacement_auditor_has_given_no_verdict_on_the_case(create_chain, is_m
         assert find_case(chain.append_block(create_approval(chain, case, replacement)), case) is None
 
 
-def test_every_sampled_merge_is_pending_or_has_raised_an_alarm(create_chain):
+def test_every_sampled_merge_is_pending_or_has_a_notice(create_chain):
     chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
     append_unsampled_blocks(chain)
     for sampled_count in range(1, MERGE_CASE_EPOCHS + 20):
         state = chain.append_block()
         assert len(list_merge_cases(state)) == min(sampled_count, MERGE_CASE_EPOCHS)
-        assert len(list_merge_cases(state)) + state.audits.dropped_count == sampled_count
+        assert len(list_merge_cases(state)) + state.audits.abandoned_count == sampled_count
 
 
 def test_three_silent_auditors_of_ten_stop_no_sampling_and_raise_no_alarm(create_chain):
@@ -69,14 +73,15 @@ def test_three_silent_auditors_of_ten_stop_no_sampling_and_raise_no_alarm(create
         state = chain.append_block(*(create_approval(chain, *item) for item in owed if item[1] not in silent_nodes))
         assert list_merge_cases(state)[-1].epoch == state.epoch - SAMPLING_DELAY_EPOCHS
         pending_counts.append(len(list_merge_cases(state)))
-    assert max(pending_counts) > 8 and chain.state.audits.dropped_count == 0
+    assert max(pending_counts) > 8 and count_undecided_cases(chain.state) == 0
 
 
 def test_pending_merges_leave_the_limit_of_pending_runs_unchanged(create_chain):
     chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=3, era_epochs=1000)
-    while not (state := chain.append_block()).audits.dropped_count:
+    while not count_undecided_cases(state := chain.append_block()):
         pass
     assert len(state.audits.pending) - len(list_merge_cases(state)) == MAX_PENDING_CASES
+    assert state.audits.dropped_count == 0 and state.audits.abandoned_epochs
 
 
 def run_with_churn(chain, epoch_seconds, epoch_count):
@@ -109,7 +114,7 @@ def test_silent_auditors_and_churn_drop_no_merge(create_chain, epoch_seconds):
     """These 400 epochs sample as many merges as 40,000 at the default `audit_fraction`."""
     chain = create_chain(256, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
     run_with_churn(chain, epoch_seconds, 400)
-    assert chain.state.audits.passed_count >= 350 and chain.state.audits.dropped_count == 0
+    assert chain.state.audits.passed_count >= 350 and count_undecided_cases(chain.state) == 0
 
 
 def test_churn_in_groups_of_one_node_raises_no_alarm(create_chain, monkeypatch):
@@ -156,6 +161,26 @@ def test_leaders_that_withhold_their_blocks_do_not_hide_forgeries(create_chain, 
     assert len(sampled_epochs) >= 0.55 * audit_fraction * len(forged_epochs) > 5
 
 
+def test_leaders_that_withhold_every_sample_leave_the_configured_share(create_chain):
+    audit_fraction, hostile_nodes, epoch_count = 0.3, range(5), 800
+    settings = {"max_hostile_fraction": 0.32, "max_direct_group_count": 0, "audit_run_epochs": 1024, "era_epochs": 1000}
+    chain = create_chain(audit_fraction=audit_fraction, **settings)
+    sampled_epochs = set()
+
+    def list_samples(view):
+        state = chain.rules.apply_entry(chain.state, chain.create_entry(view=view))
+        return {case.epoch for case in list_merge_cases(state)} - sampled_epochs
+
+    for _ in range(epoch_count):
+        state, view = chain.state, 0
+        while state.assignments[0].get_leader(view) in hostile_nodes and list_samples(view):
+            view += 1
+        owed = [(case, node_id) for case in state.audits.pending for node_id in case.auditors]
+        state = chain.append_block(*(create_approval(chain, *item) for item in owed), view=view)
+        sampled_epochs.update(case.epoch for case in list_merge_cases(state))
+    assert len(sampled_epochs) >= audit_fraction * epoch_count
+
+
 def test_run_finishes_only_once_its_last_task_is_sampled(create_chain):
     chain = create_chain(**GOSSIP, audit_fraction=1.0, final_epoch=3)
     sampled = []
@@ -167,41 +192,3 @@ def test_run_finishes_only_once_its_last_task_is_sampled(create_chain):
         approvals = (create_approval(chain, *item) for item in owed)
         chain.append_block(*receipts, *approvals, is_empty=not chain.state.assignments[0].has_task)
     assert [(epoch, min(role, 2)) for epoch, role in sampled] == [(1, 2), (2, 2), (3, 2), (3, 0), (3, 1)]
-
-
-@pytest.mark.parametrize(("leaver_count", "is_abandoned"), [(0, False), (5, False), (6, True), (8, True)])
-def test_merge_without_a_verdict_raises_an_alarm_unless_two_thirds_of_its_group_have_left(
-    create_chain, leaver_count, is_abandoned
-):
-    """A newcomer to the group holds no inputs, so it does not count."""
-    chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
-    chain.append_block(chain.create_join("first"), chain.create_join("second"))
-    keys = {key.public_key: key for key in (*chain.keys, chain.create_key("first"), chain.create_key("second"))}
-    chain.keys = [keys[account.identity.public_key] for account in chain.state.accounts]
-    while not (case := next((case for case in list_merge_cases(chain.state) if len(case.members) == 9), None)):
-        chain.append_block()
-    while leavers := set(case.members[:leaver_count]) & set(chain.state.registry):
-        chain.append_block(chain.create_departure(*leavers))
-    while find_case(chain.state, case):
-        chain.append_block()
-    audits = chain.state.audits
-    assert (case.epoch in audits.abandoned_epochs) == is_abandoned
-    assert len(audits.abandoned_epochs) + audits.dropped_count == case.epoch
-    assert bool(audits.abandoned_epochs) == is_abandoned
-
-
-@pytest.mark.parametrize(("jury_count", "is_abandoned"), [(0, True), (1, False), (MAX_DRAW_COUNT, False)])
-def test_merge_without_a_verdict_raises_an_alarm_if_its_group_leaves_after_the_first_jury_is_drawn(
-    create_chain, jury_count, is_abandoned
-):
-    chain = create_chain(**GOSSIP, audit_fraction=1.0, audit_run_epochs=1024, era_epochs=1000)
-    append_unsampled_blocks(chain)
-    (case,) = list_merge_cases(chain.append_block())
-    while (current := find_case(chain.state, case)).is_jury * current.draw_count < jury_count:
-        chain.append_block()
-    while leavers := set(case.members) & set(chain.state.registry):
-        chain.append_block(chain.create_departure(*leavers))
-    while find_case(chain.state, case):
-        chain.append_block()
-    audits = chain.state.audits
-    assert (audits.dropped_count, audits.abandoned_epochs) == ((0, (case.epoch,)) if is_abandoned else (1, ()))

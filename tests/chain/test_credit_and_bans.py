@@ -267,4 +267,4 @@ def test_audit_backlog_is_bounded_without_any_verdict(create_chain):
     chain = create_chain(audit_fraction=1.0, audit_run_epochs=1, era_epochs=4)
     pending_counts = [len(chain.append_block().audits.pending) for _ in range(80)]
     assert max(pending_counts) == MAX_PENDING_CASES
-    assert chain.state.audits.dropped_count > 0
+    assert chain.state.audits.abandoned_count > 0 == chain.state.audits.dropped_count

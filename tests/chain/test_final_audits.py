@@ -2,11 +2,14 @@
 
 import pytest
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain import audit_cases
 from loom_mesh.chain.audit_cases import AUDITOR_COUNT, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.credit import is_settled
-from tests.chain.test_audit_cases import create_approval
+from loom_mesh.chain.records import Upgrade
+from tests.chain.test_audit_cases import GOSSIP, create_approval
 from tests.chain.test_credit_and_bans import create_receipt
+from tests.chain.test_steering import create_steering
 
 NODE_COUNT = 160
 
@@ -57,3 +60,28 @@ def test_run_ends_without_waiting_for_a_replay_once_its_weights_and_credit_are_f
     reason = "the run waits for the replay of a sampled audit, which takes up to an era"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert chain.state.is_finished
+
+
+@pytest.mark.parametrize("approved_block_count", [0, 20])
+def test_upgrade_waits_for_the_audits_of_all_merged_blocks(create_chain, approved_block_count):
+    chain, upgrade = create_chain(**GOSSIP, audit_fraction=1.0), Upgrade(PROTOCOL_VERSION + 1, "9.1")
+    merge_epochs, run_epochs, task_epochs = set(), set(), set()
+
+    def append_approvals(*operations):
+        task_epochs.update([chain.state.epoch + 1] * chain.state.assignments[0].has_task)
+        owed = [(case, node_id) for case in chain.state.audits.pending for node_id in case.auditors]
+        for case, _ in owed:
+            (merge_epochs if case.merge_role else run_epochs).update(case.epochs)
+        return append_block(chain, *operations, *(create_approval(chain, *item) for item in owed))
+
+    for _ in range(approved_block_count):
+        append_approvals()
+    append_approvals(
+        *(chain.create_presence(node_id, protocol_version=upgrade.protocol_version) for node_id in range(16))
+    )
+    append_approvals(create_steering(chain, upgrade))
+    while not chain.state.is_finished:
+        assert chain.state.upgrade is None and chain.state.epoch < approved_block_count + 16
+        append_approvals()
+    assert (chain.state.upgrade, chain.state.pending_steering, chain.state.audits.pending) == (upgrade, (), ())
+    assert merge_epochs == run_epochs == task_epochs

@@ -104,6 +104,38 @@ def test_steered_size_or_duration_ends_the_feedback(create_chain, change, expect
     assert get_task_seconds(chain.state) == declare_duration(chain, 20_000, 2).task_seconds == expected
 
 
+@pytest.mark.parametrize("settings", [{}, {"task_seconds": 1}, {"task_seconds": 1, "max_task_seconds": 3}], ids=str)
+@pytest.mark.parametrize(("seconds", "expected"), [(40, 1280), (1 / 16, 2)])
+def test_steered_duration_sets_the_task_size_without_a_limit(create_chain, settings, seconds, expected):
+    chain = create_chain(24, group_count=2, **settings)
+    controls = change_controls(chain.state.controls, ChangeTraining(task_seconds=seconds))
+    chain.state = replace(chain.state, controls=controls)
+    assert declare_capacities(chain, dict.fromkeys(range(24), 32)).settings.task_sizes == (expected, expected)
+
+
+def test_steered_duration_keeps_the_speed_of_nodes_that_have_declared_none(create_chain):
+    chain = create_chain(24, group_count=2, task_seconds=1)
+    size = chain.state.controls.sequence_count
+    chain.state = replace(chain.state, controls=change_controls(chain.state.controls, ChangeTraining(task_seconds=40)))
+    assert chain.append_block().assignments[-1].settings.task_sizes == (40 * size, 40 * size)
+
+
+@pytest.mark.parametrize(("capacities", "expected"), [((1, 2, 3), (2, 4, 6)), ((900, 1000, 10**5), (900, 1000, 8000))])
+def test_groups_far_from_the_configured_speed_get_proportional_tasks(create_chain, capacities, expected):
+    chain = create_chain(36, group_count=3, max_hostile_fraction=0.0, task_seconds=1, max_task_seconds=3)
+    groups = zip(chain.state.assignments[-1].era.groups, capacities, strict=True)
+    assignment = declare_capacities(chain, {node_id: capacity for group, capacity in groups for node_id in group})
+    assert assignment.settings.task_sizes == expected
+
+
+def test_merged_token_count_excludes_the_shared_batches(create_chain):
+    chain = create_chain(24, group_count=2)
+    for _ in range(20):
+        state = chain.append_block()
+    sequence_count = state.assignments[0].first_sequence_index
+    assert state.merged_token_count == sequence_count * chain.genesis.config.model.sequence_length
+
+
 def create_lateness(chain, assignment, group, missing_count=0):
     attesters, topic = assignment.era.get_attesters(group), get_lateness_topic(assignment, group)
     signers = attesters[: assignment.era.threshold - missing_count]

@@ -275,12 +275,13 @@ def test_steer_show_checks_the_trusted_checkpoint(stored_chain, run_loom):
 
 
 @pytest.mark.parametrize("audit_fraction", [0.0, 1.0])
-def test_migration_raises_an_alarm_for_pending_audits(create_stored_chain, run_loom, audit_fraction):
+def test_migration_prints_a_notice_for_pending_audits(create_stored_chain, run_loom, audit_fraction):
     chain = create_stored_chain(audit_fraction=audit_fraction).append_epochs(5 + SAMPLING_DELAY_EPOCHS)
     pending_count = len(chain.tip.state.audits.pending)
     result = migrate_chain(run_loom, chain)
     assert result.exit_status == 0, result.stderr
-    assert ("AUDIT ALARM" in result.stdout) == bool(pending_count) == bool(audit_fraction)
+    assert ("Audit: " in result.stdout) == bool(pending_count) == bool(audit_fraction)
+    assert "ALARM" not in result.stdout
     if pending_count:
         assert f"{pending_count} sampled audits" in result.stdout
         command = result.stdout.split("`")[-2].removeprefix("loom ").replace("DATA_DIRECTORY", "")

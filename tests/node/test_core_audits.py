@@ -4,10 +4,16 @@ from loom_mesh.audit import auditor
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.node.environment import JobQueue
+from loom_mesh.sync.history import scan
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.jobs import VirtualJobRunner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
+
+
+def count_undecided_cases(simulation):
+    audits = simulation.monitor.latest_state.audits
+    return audits.dropped_count + audits.abandoned_count
 
 
 @pytest.mark.slow
@@ -45,7 +51,7 @@ def test_false_accusation_reaches_a_jury_that_dismisses_it():
     accused_cases = list_jury_cases()
     assert simulation.run_until(lambda: accused_cases.isdisjoint(list_jury_cases()))
     audits = simulation.monitor.latest_state.audits
-    assert (audits.alarms, audits.dropped_count, simulation.monitor.records.violations) == ((), 0, [])
+    assert (audits.alarms, count_undecided_cases(simulation), simulation.monitor.records.violations) == ((), 0, [])
 
 
 def test_stalled_audits_neither_block_finalization_nor_accumulate():
@@ -59,29 +65,36 @@ def test_stalled_audits_neither_block_finalization_nor_accumulate():
     assert max(sum(map(host.process.jobs.count_jobs, queues)) for host in simulation.hosts) == 1
 
 
-@pytest.mark.slow
-def test_audits_on_saturated_cores_are_not_dropped(monkeypatch):
-    submit_job = VirtualJobRunner.submit_job
+def slow_down_audits(monkeypatch, factor):
+    """Return a set that collects the queues of all jobs."""
+    submit_job, queues = VirtualJobRunner.submit_job, set()
 
     def submit_slow_job(runner, queue, job, on_done):
         def run_job():
             result = job()
-            runner._learner.cost.seconds *= 20 if queue is JobQueue.AUDIT else 1
+            runner._learner.cost.seconds *= factor if queue is JobQueue.AUDIT else 1
             return result
 
+        queues.add(queue)
         submit_job(runner, queue, run_job, on_done)
 
     monkeypatch.setattr(VirtualJobRunner, "submit_job", submit_slow_job)
+    return queues
+
+
+@pytest.mark.slow
+def test_audits_on_saturated_cores_are_not_dropped(monkeypatch):
+    slow_down_audits(monkeypatch, 20)
     settings = {"audit_fraction": 1.0, "era_epochs": 4, "group_count": 2, "max_direct_group_count": 4}
     simulation = run_simulation(create_small_config(settings, node_count=8, epoch_count=100, training_seconds=20))
-    assert simulation.monitor.latest_state.audits.dropped_count == 0
+    assert count_undecided_cases(simulation) == 0
 
 
 def test_run_finishes_only_after_its_last_audits():
     simulation = Simulation(create_small_config({"audit_fraction": 1.0, "final_epoch": 10, "era_epochs": 256}))
     assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished)
     state = simulation.monitor.latest_state
-    assert (state.audits.pending, state.audits.dropped_count) == ((), 0)
+    assert (state.audits.pending, count_undecided_cases(simulation)) == ((), 0)
     assert state.audits.passed_count >= state.assignments[0].era.group_count
 
 
@@ -92,7 +105,7 @@ def test_departed_auditor_is_replaced_before_the_deadline():
     simulation.stop_process(simulation.hosts[case.auditors[0]])
     assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished)
     state = simulation.monitor.latest_state
-    assert (state.audits.pending, state.audits.dropped_count) == ((), 0) and state.epoch < case.deadline_epoch
+    assert (state.audits.pending, count_undecided_cases(simulation)) == ((), 0) and state.epoch < case.deadline_epoch
 
 
 def test_stopped_auditor_that_the_smallest_registry_retains_is_replaced():
@@ -103,7 +116,7 @@ def test_stopped_auditor_that_the_smallest_registry_retains_is_replaced():
     simulation.stop_process(simulation.hosts[case.auditors[0]])
     assert simulation.run_until(lambda: simulation.monitor.latest_state.is_finished, 600)
     state = simulation.monitor.latest_state
-    assert case.auditors[0] in state.registry and (state.audits.pending, state.audits.dropped_count) == ((), 0)
+    assert case.auditors[0] in state.registry and (state.audits.pending, count_undecided_cases(simulation)) == ((), 0)
 
 
 def test_stopped_member_of_the_smallest_registry_gets_no_new_case():
@@ -114,7 +127,7 @@ def test_stopped_member_of_the_smallest_registry_gets_no_new_case():
 
 
 @pytest.mark.slow
-def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monkeypatch):
+def test_case_with_unreadable_data_causes_a_notice_and_blocks_no_later_case(monkeypatch):
     replay_case = auditor.replay_case
 
     def fail_in_first_era(archive, learner, case, is_cancelled):
@@ -128,8 +141,43 @@ def test_case_with_unreadable_data_raises_an_alarm_and_blocks_no_later_case(monk
     config = create_small_config(settings, node_count=4, epoch_count=epoch_count, training_seconds=0.2)
     simulation = run_simulation(config)
     audits = simulation.monitor.latest_state.audits
-    assert audits.dropped_count == 1 and audits.passed_count >= 16
-    assert simulation.hosts[0].process.core.get_status().dropped_audit_count == 1
+    assert (audits.dropped_count, audits.abandoned_count) == (0, 1) and audits.passed_count >= 16
+    assert simulation.hosts[0].process.core.get_status().abandoned_audit_epochs == (6,)
+
+
+def test_replay_that_becomes_late_repeats_no_task(monkeypatch):
+    replay_case, started_cases, queues = auditor.replay_case, [], slow_down_audits(monkeypatch, 4)
+
+    def record_replay(archive, learner, case, is_cancelled):
+        started_cases.append((id(archive), case.epoch, case.group))
+        return replay_case(archive, learner, case, is_cancelled)
+
+    monkeypatch.setattr(auditor, "replay_case", record_replay)
+    settings = {"audit_fraction": 1.0, "era_epochs": 4, "group_count": 1}
+    run_simulation(create_small_config(settings, node_count=4, epoch_count=24, training_seconds=20))
+    assert JobQueue.LATE_AUDIT in queues and len(started_cases) == len(set(started_cases))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("snapshot_bytes", [10**9, 1000], ids=["deltas", "snapshot"])
+def test_auditor_fetches_the_bases_that_precede_its_registration(monkeypatch, snapshot_bytes):
+    for name in ("list_ledger_share", "list_extra_entries", "list_extra_deltas", "iterate_holdings"):
+        monkeypatch.setattr(scan, name, lambda *_: [])  # In a large mesh, a newcomer holds only some segments.
+    settings = {"audit_fraction": 1.0, "audit_run_epochs": 12, "era_epochs": 12, "snapshot_interval_epochs": 4}
+    simulation = Simulation(create_small_config(settings | {"group_count": 1}, node_count=4, checkpoint_bytes=30_000))
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.audits.passed_count)
+    for host in simulation.hosts:
+        host.has_stalled_audits = True
+    assert simulation.run_to_epoch(40)
+    newcomer = simulation.admit_host().process.core
+    newcomer.archive.layout.snapshot_bytes = snapshot_bytes
+
+    def list_approved_cases():
+        return [case for case in simulation.monitor.latest_state.audits.pending if case.valid_count]
+
+    assert simulation.run_until(lambda: list_approved_cases() or simulation.monitor.latest_state.epoch > 150, 3000)
+    (case,) = list_approved_cases()
+    assert case.verdict_authors == (4,) and case.first_epoch < newcomer.ledger.first_epoch
 
 
 def test_copier_earns_nothing():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from loom_mesh.audit import merge_auditor
 from loom_mesh.audit.merge_auditor import MergeAuditor
 from loom_mesh.audit.merge_input_store import MergeInputStore
 from loom_mesh.chain import audit_cases
@@ -69,6 +70,7 @@ def test_forged_sketch_under_the_true_commitment_raises_an_alarm_and_bans_its_si
 @pytest.mark.slow
 def test_withheld_inputs_raise_an_alarm_and_ban_nobody(monkeypatch):
     monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 10)  # The case lasts four deadlines.
+    monkeypatch.setattr(merge_auditor, "MIN_UNSERVED_BLOCK_COUNT", 3)  # The same share of a deadline.
     simulation = create_simulation({})
     members = capture_first_merger(simulation, "forge_merge_and_withhold")
     assert simulation.run_until(lambda: get_state(simulation).audits.dropped_count, 3000)
@@ -79,10 +81,11 @@ def test_withheld_inputs_raise_an_alarm_and_ban_nobody(monkeypatch):
     assert simulation.run_until(lambda: honest_core.get_status().dropped_audit_count)
 
 
-def finish_run(simulation):
+def finish_run(simulation, may_abandon_cases=False):
     assert simulation.run_until(lambda: get_state(simulation).is_finished, 3000)
     state = get_state(simulation)
     assert (state.audits.alarms, state.audits.dropped_count, state.banned) == ((), 0, {})
+    assert may_abandon_cases or state.audits.abandoned_count == 0
     assert simulation.monitor.records.violations == []
     cases = (case for item in simulation.monitor.chain.values() for case in item.state.audits.pending)
     return {(case.epoch, case.is_jury) for case in cases if case.merge_role}
@@ -115,6 +118,55 @@ def test_honest_mergers_that_all_leave_before_their_audit_raise_no_alarm(monkeyp
     core = next(host.process.core for host in simulation.hosts if host.is_running)
     assert simulation.run_until(lambda: core.get_status().abandoned_audit_epochs)
     assert [label for label, text in list_alerts(core.get_status()) if f"epoch {case.epoch} " in text] == ["Audit"]
+
+
+def lose_inputs(simulation, case):
+    merger = simulation.hosts[case.members[0]]
+    merger.process.core.archive.write_values({f"merge_inputs/{slot}": None for slot in range(8)})
+    simulation.stop_process(merger)
+    simulation.start_process(merger)
+
+
+def exhaust_bandwidth(simulation, case):
+    merger = simulation.hosts[case.members[0]]
+    merger.process.core.services.merge_auditor._server.max_peer_bytes = 0
+
+
+def stop_second_round_merger(simulation, case):
+    assignment = get_state(simulation).find_assignment(case.epoch)
+    slice_count = assignment.era.exchange.topology.slice_count
+    group = assignment.mergers[(case.role - assignment.era.group_count) % slice_count - slice_count]
+    assert group != case.group
+    simulation.request_leave(merger := simulation.hosts[assignment.era.groups[group][0]])
+    assert simulation.run_until(lambda: not merger.is_running)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("inject_fault", [lose_inputs, exhaust_bandwidth, stop_second_round_merger])
+def test_honest_merger_whose_inputs_reach_no_juror_raises_no_alarm(monkeypatch, inject_fault):
+    monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 16)
+    monkeypatch.setattr(audit_cases, "draw_integer", lambda *_: 0)  # The first merge, which is of the first round.
+    settings = GOSSIP | {"group_count": None, "max_hostile_fraction": 0, "max_fan_in": 3, "final_epoch": 1}
+    simulation = Simulation(create_small_config(settings, node_count=6))
+    for host in simulation.hosts:
+        host.has_stalled_audits = True
+    assert simulation.run_until(lambda: any(case.merge_role for case in get_state(simulation).audits.pending))
+    (case,) = (case for case in get_state(simulation).audits.pending if case.merge_role)
+    inject_fault(simulation, case)
+    for host in simulation.hosts:
+        host.has_stalled_audits = False
+    assert (case.epoch, True) in finish_run(simulation, may_abandon_cases=True)
+    assert get_state(simulation).audits.abandoned_epochs == (case.epoch,)
+
+
+def test_damaged_record_hides_no_other_inputs():
+    simulation = Simulation(create_small_config(GOSSIP | {"group_count": 1}, node_count=4))
+    assert simulation.run_to_epoch(3)
+    core = simulation.hosts[0].process.core
+    merges = MergeInputStore(core.outbox, core.archive)._merges
+    core.archive.store.write_batch({"merge_inputs/0": b"damaged"})
+    del merges[0]
+    assert merges and MergeInputStore(core.outbox, core.archive)._merges == merges
 
 
 @pytest.mark.slow

@@ -1,12 +1,15 @@
 """Works through the cases of updates that the chain assigns to this node, one at a time.
 
-They run at low priority, unless cases queue up or earlier auditors have missed their deadline.
+They run at low priority, unless cases queue up or earlier auditors have missed their deadline. Each job replays one
+task, so a change of the priority loses no progress.
 """
+
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
-from loom_mesh.audit.replay import replay_case
-from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, is_refuted_by_alarm
+from loom_mesh.audit.replay import check_stored_epochs, get_base_epoch, replay_case
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, find_replay_start, is_refuted_by_alarm
 from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.records import Forgery, Mismatch, Operation, Topic, Verdict, list_merged_groups
 from loom_mesh.chain.result_proofs import lacks_commitment
@@ -17,17 +20,31 @@ from loom_mesh.overlay.effects import JobQueue, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.storage.archive import Archive
 
-RETRY_EPOCHS = 4  # After the first failure to replay a case. Each further one doubles the delay.
+RETRY_EPOCHS, MAX_RETRY_EPOCHS = 4, 16  # After unreadable training data. Each further failure doubles the delay.
+
+
+class _MissingSnapshotError(ChainError):
+    """The deltas since this node's previous snapshot are larger than the snapshot of `epoch`."""
 
 
 class Auditor:
-    def __init__(self, outbox: Outbox, local: LocalState, learner: Learner, archive: Archive) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        local: LocalState,
+        learner: Learner,
+        archive: Archive,
+        request_delta: Callable[[int], None],
+        request_snapshot: Callable[[int], None],
+    ) -> None:
+        """The callbacks download what a newcomer lacks of an epoch. They are repeated after each block."""
         self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
+        self._request_delta, self._request_snapshot = request_delta, request_snapshot
         self._attestations: list[Forgery] = []
         # Both by epoch and group.
         self._verdicts: dict[tuple[int, int], Verdict] = {}
         self._retries: dict[tuple[int, int], tuple[int, int]] = {}  # The epoch of the next attempt, and the next delay.
-        self._is_running = self._is_stopped = self._is_late = False
+        self._is_running = self._is_stopped = False
 
     def stop(self) -> None:
         self._is_stopped = True
@@ -59,44 +76,68 @@ class Auditor:
         pending = (case for case in self._local.state.audits.pending if not (case.merge_role or self._is_stopped))
         return {(case.epoch, case.group): case for case in pending if self._local.node_id in case.auditors}
 
-    def _replay_merged_updates(self, case: AuditCase, queue: JobQueue) -> Mismatch | None:
+    def _check_bases(self, case: AuditCase) -> None:
+        """Raise ChainError for the next download that the replay needs, before it has cost any task."""
+        archive, layout, genesis = self._archive, self._archive.layout, self._archive.rules.genesis
+        base_epoch = get_base_epoch(genesis, find_replay_start(case))
+        stored_epoch = max((epoch for epoch in archive.store.list_snapshots() if epoch <= base_epoch), default=0)
+        served_epoch = max(layout.list_served_snapshots(self._local.state, base_epoch), default=0)
+        if (served_epoch - stored_epoch) * layout.delta_bytes > layout.snapshot_bytes:
+            archive.read_entry(served_epoch)  # It holds the root of the snapshot.
+            raise _MissingSnapshotError(served_epoch, "the snapshot is missing")
+        check_stored_epochs(archive, range(stored_epoch + 1, get_base_epoch(genesis, case.epoch) + 1))
+
+    def _replay_merged_updates(self, case: AuditCase) -> Iterator[Mismatch | None]:
         """Nothing depends on the tasks after the last merged update, and their data may be unreadable."""
-
-        def is_cancelled() -> bool:
-            must_restart = self._is_late and queue is JobQueue.AUDIT
-            return must_restart or (case.epoch, case.group) not in self._list_own_cases()
-
         for epoch in reversed(case.epochs):
             if case.group in list_merged_groups(self._archive.read_entry(epoch).manifest):
-                return replay_case(self._archive, self._learner, replace(case, epoch=epoch), is_cancelled)
-        return None
+                self._check_bases(merged := replace(case, epoch=epoch))
+                yield from replay_case(self._archive, self._learner, merged, lambda: self._is_cancelled(case))
+                return
+
+    def _is_cancelled(self, case: AuditCase) -> bool:
+        return (case.epoch, case.group) not in self._list_own_cases()
+
+    def _list_due_cases(self) -> list[AuditCase]:
+        delayed = {key for key, (epoch, _) in self._retries.items() if epoch > self._local.state.epoch}
+        return [case for key, case in self._list_own_cases().items() if key not in self._verdicts.keys() | delayed]
 
     def _start_next_case(self) -> None:
-        delayed = {key for key, (epoch, _) in self._retries.items() if epoch > self._local.state.epoch}
-        cases = [item for item in self._list_own_cases().items() if item[0] not in self._verdicts.keys() | delayed]
-        node_id, self._is_late = self._local.node_id, len(cases) > 1 or any(case.draw_count > 1 for _, case in cases)
-        if self._is_running or not cases or node_id is None:
-            return
-        (key, case), queue = cases[0], JobQueue.LATE_AUDIT if self._is_late else JobQueue.AUDIT
+        if not self._is_running and (cases := self._list_due_cases()):
+            self._submit_step(cases[0], self._replay_merged_updates(cases[0]))
 
-        def run_job() -> Verdict | str | None:
+    def _submit_step(self, case: AuditCase, steps: Iterator[Mismatch | None]) -> None:
+        def run_job() -> Mismatch | Exception | None:
             try:
-                mismatch = self._replay_merged_updates(case, queue)
-            except TaskCancelledError:
-                return None
-            except (ChainError, DataError, DataUnavailableError) as error:
-                return str(error)
-            return Verdict(node_id, case.epoch, case.group, mismatch, b"")
+                return next(steps)
+            except (StopIteration, TaskCancelledError, ChainError, DataError, DataUnavailableError) as error:
+                return error.with_traceback(None)
 
-        def handle_result(result: Verdict | str | None) -> None:
-            self._is_running = False
-            if isinstance(result, Verdict):
-                self._verdicts[key] = self._local.sign_operation(result)
-            elif result is not None:
-                self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=result)
-                _, delay_epochs = self._retries.get(key, (0, RETRY_EPOCHS))
-                self._retries[key] = self._local.state.epoch + delay_epochs, 2 * delay_epochs
+        def handle_result(result: Mismatch | Exception | None) -> None:
+            self._is_running, node_id = False, self._local.node_id
+            if node_id is None or self._is_cancelled(case) or isinstance(result, TaskCancelledError):
+                pass
+            elif result is None:
+                self._submit_step(case, steps)
+            elif isinstance(result, Mismatch | StopIteration):
+                mismatch = result if isinstance(result, Mismatch) else None
+                verdict = Verdict(node_id, case.epoch, case.group, mismatch, b"")
+                self._verdicts[case.epoch, case.group] = self._local.sign_operation(verdict)
+            else:
+                self._handle_error(case, result)
             self._start_next_case()
 
-        self._is_running = True
-        self._outbox.submit_job(queue, run_job, handle_result)
+        cases, self._is_running = self._list_due_cases(), True
+        is_late = len(cases) > 1 or any(item.draw_count > 1 for item in cases)
+        self._outbox.submit_job(JobQueue.LATE_AUDIT if is_late else JobQueue.AUDIT, run_job, handle_result)
+
+    def _handle_error(self, case: AuditCase, error: Exception) -> None:
+        key, epoch = (case.epoch, case.group), self._local.state.epoch
+        _, delay_epochs = self._retries.get(key, (0, RETRY_EPOCHS))
+        if key not in self._retries or not isinstance(error, ChainError):
+            self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=str(error))
+        if isinstance(error, ChainError):
+            (self._request_snapshot if isinstance(error, _MissingSnapshotError) else self._request_delta)(error.epoch)
+            self._retries[key] = epoch + 1, delay_epochs
+        else:
+            self._retries[key] = epoch + delay_epochs, min(2 * delay_epochs, MAX_RETRY_EPOCHS)

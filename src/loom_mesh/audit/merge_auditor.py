@@ -1,6 +1,7 @@
 """This node's part in the audits of sampled merges. It serves their inputs as a merger, and fetches them as an auditor.
 
-An auditor that cannot get the named inputs gives no verdict, so the chain drops the case and raises an alarm.
+A juror that cannot get the named inputs reports that, which can end in an alarm. A merger answers such reports with
+its own if it has restarted since the merge, or if it holds the inputs and so has only failed to deliver them.
 """
 
 import functools
@@ -10,13 +11,14 @@ from dataclasses import dataclass, field
 from loom_mesh.audit.merge_input_store import MergeInputStore, create_input_key
 from loom_mesh.audit.replay import get_base_epoch
 from loom_mesh.audit.sampled_merge import InputRequest, MergeInput, SampledMerge
+from loom_mesh.chain.audit_cases import is_fault_report_due, is_unserved_report_due
 from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.parts import Slice, create_topic
-from loom_mesh.chain.records import Mismatch, Operation, SketchOpening, Verdict
+from loom_mesh.chain.records import Mismatch, MissingInputs, Operation, SketchOpening, Verdict
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
+from loom_mesh.network.chunks import MERGE_INPUT_STREAM, Chunk, ChunkKey, ChunkRequest, ChunkStatus
 from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.network.messages import ChunkMessage
 from loom_mesh.overlay.chunk_server import ChunkServer
@@ -26,14 +28,17 @@ from loom_mesh.overlay.resolver import Resolver
 from loom_mesh.storage.archive import Archive, decode_value
 
 MAX_INPUT_PROOF_BYTES = 70
+MIN_UNSERVED_BLOCK_COUNT = 8  # A juror reports missing inputs only after so many fetches without progress.
 
 
 @dataclass
 class _Audit:
     case: AuditCase
+    resolver: Resolver[int]  # In a shared one, withheld inputs would take the queries and raise the backoff of all.
     merge: SampledMerge | None = None  # Once its block is read.
     keys: set[ChunkKey] = field(default_factory=set)  # Of its fetches.
     verdict: Verdict | None = None
+    unserved_block_count: int = 0  # Since the latest input. Blocks that this node applies in a catch-up do not count.
 
 
 class MergeAuditor:
@@ -52,12 +57,14 @@ class MergeAuditor:
         self._rank_peers, self._request_entry = rank_peers, request_entry
         self._store = MergeInputStore(outbox, archive)
         account = TrafficAccount.SYNC  # Audits can wait for the bytes that the exchange leaves.
-        self._resolver = Resolver(outbox, transport, account, self._get_peer, local.timing)
+        self._create_resolver = functools.partial(Resolver, outbox, transport, account, self._get_peer)
         self._server = ChunkServer(
             outbox, transport, account, self._get_peer, self._read_chunk, lambda key: Priority.BULK
         )
         self._server.max_peer_bytes = local.plan.max_sync_bytes
         self._audits: dict[tuple[int, int], _Audit] = {}  # By epoch and role.
+        self._requesters: dict[int, set[int]] = {}  # By epoch, the auditors that have asked for a retained input.
+        self._first_retained_epoch: int | None = None  # An earlier process may have signed the merges before it.
 
     def retain_inputs(self, epoch: int, inputs: Sequence[Slice | None]) -> None:
         if self._local.config.audit_fraction:
@@ -65,27 +72,54 @@ class MergeAuditor:
 
     def handle_message(self, sender: int, message: ChunkMessage) -> None:
         if isinstance(message, ChunkRequest):
+            if self._read_chunk(sender, message.key):
+                self._requesters.setdefault(message.key.index, set()).add(sender)
             self._server.handle_request(sender, message)
         elif isinstance(message, Chunk | ChunkStatus):
-            self._resolver.handle_message(sender, message)
+            for audit in [item for item in self._audits.values() if message.key in item.keys]:
+                audit.resolver.handle_message(sender, message)
 
     def handle_finalization(self, local: LocalState) -> list[Operation]:
         """Return the verdicts to submit."""
-        self._local, self._resolver.timing = local, local.timing
+        self._local = local
         self._server.start_window()
+        self._first_retained_epoch = self._first_retained_epoch or local.state.assignments[-1].epoch + 1
         pending = local.state.audits.pending
+        epochs = {case.epoch for case in pending}
+        self._requesters = {epoch: nodes for epoch, nodes in self._requesters.items() if epoch in epochs}
         cases = {
             (case.epoch, case.role): case for case in pending if case.merge_role and local.node_id in case.auditors
         }
         for case_key in [key for key in self._audits if key not in cases]:
-            for key in sorted(self._audits.pop(case_key).keys, key=lambda item: item.digest):
-                self._resolver.cancel_fetch(key)
+            ended = self._audits.pop(case_key)
+            for key in sorted(ended.keys, key=lambda item: item.digest):
+                ended.resolver.cancel_fetch(key)
         for case_key, case in cases.items():
             if audit := self._audits.get(case_key):
+                requests = audit.merge.list_requests() if audit.merge else ()  # The next round serves the statement.
+                audit.unserved_block_count += any(request.role == case.role for request in requests)
+                audit.resolver.timing = local.timing
+                audit.resolver.reset_backoff(MERGE_INPUT_STREAM)  # The mergers have new budgets.
                 self._fetch_inputs(audit)  # The reachable holders may have changed.
             else:
                 self._start_audit(case)
-        return [audit.verdict for audit in self._audits.values() if audit.verdict]
+        verdicts = [audit.verdict for audit in self._audits.values() if audit.verdict]
+        return [*verdicts, *filter(None, map(self._report_missing_inputs, pending))]
+
+    def _report_missing_inputs(self, case: AuditCase) -> Verdict | None:
+        local, audit = self._local, self._audits.get((case.epoch, case.role))
+        if (node_id := local.node_id) is None:
+            return None
+        # So many jurors include an honest one, which requests only the inputs that the block names.
+        has_inputs = len(self._requesters.get(case.epoch, set()).intersection(case.drawn_nodes)) >= case.threshold
+        is_unserved = audit and audit.unserved_block_count >= MIN_UNSERVED_BLOCK_COUNT
+        if is_fault_report_due(case, node_id) and (has_inputs or case.epoch < (self._first_retained_epoch or 0)):
+            reason = MissingInputs.MERGER_FAULT
+        elif is_unserved and is_unserved_report_due(case, node_id, local.state.epoch):
+            reason = MissingInputs.UNSERVED
+        else:
+            return None
+        return local.sign_operation(Verdict(node_id, case.epoch, case.role, None, b"", missing_inputs=reason))
 
     def _get_peer(self, node_id: int) -> Peer:
         return self._local.get_peer(node_id)
@@ -95,7 +129,7 @@ class MergeAuditor:
         return self._store.read_chunk(key) if any(node_id in case.auditors for case in cases) else None
 
     def _start_audit(self, case: AuditCase) -> None:
-        audit = self._audits[case.epoch, case.role] = _Audit(case)
+        audit = self._audits[case.epoch, case.role] = _Audit(case, self._create_resolver(self._local.timing))
         archive, state = self._archive, self._local.state
 
         def read_merge() -> SampledMerge | ChainError:
@@ -147,7 +181,7 @@ class MergeAuditor:
                 return
             holders = self._rank_peers(assignment.era.groups[create_topic(assignment, request.role).group])
             audit.keys.add(key)
-            self._resolver.fetch_chunk(key, max_bytes, holders, accept, is_speculative=True)
+            audit.resolver.fetch_chunk(key, max_bytes, holders, accept, is_speculative=True)
 
     def _accept_input(
         self, audit: _Audit, merge: SampledMerge, request: InputRequest, sender: int, data: bytes
@@ -157,5 +191,6 @@ class MergeAuditor:
             return True
         if merge_input is None or not merge.add_input(request, merge_input):
             return False
+        audit.unserved_block_count = 0
         self._continue_audit(audit, merge)
         return True

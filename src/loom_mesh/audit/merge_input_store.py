@@ -1,6 +1,6 @@
 """Retains the inputs of this node's merges while an audit can need them.
 
-They are on disk too, because lost inputs raise an alarm, and all members of a group can restart at once.
+They are on disk too, because lost inputs prevent the audit, and all members of a group can restart at once.
 """
 
 import itertools
@@ -17,6 +17,8 @@ from loom_mesh.crypto.merkle import build_merkle_tree
 from loom_mesh.network.chunks import MERGE_INPUT_STREAM, ChunkKey
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
+
+MAX_DAMAGED_SLOT_COUNT = 64  # A damaged record can read as absent, so only so many in a row show the end of the slots.
 
 
 class _RetainedMerge(Record, frozen=True):
@@ -36,8 +38,12 @@ def _get_record_key(slot: int) -> str:
 class MergeInputStore:
     def __init__(self, outbox: Outbox, archive: Archive) -> None:
         self._outbox = outbox
-        records = (archive.read_value(_get_record_key(slot), _RetainedMerge) for slot in itertools.count())
-        self._merges = dict(enumerate(filter(None, itertools.takewhile(bool, records))))  # By slot.
+        self._merges: dict[int, _RetainedMerge] = {}  # By slot.
+        slot = end_slot = 0
+        while slot < end_slot + MAX_DAMAGED_SLOT_COUNT:
+            if merge := archive.read_value(_get_record_key(slot), _RetainedMerge):
+                self._merges[slot], end_slot = merge, slot + 1
+            slot += 1
 
     def add_merge(self, state: ChainState, epoch: int, inputs: Sequence[Slice | None]) -> None:
         """Overwrite the first slot whose merge can no longer be sampled, and has no pending case."""

@@ -22,13 +22,16 @@ from loom_mesh.chain.records import (
     Verdict,
     get_commitments,
     hash_merge_input,
+    list_part_digests,
 )
 from loom_mesh.chain.result_proofs import verify_attested_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.errors import MissingBlobError
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
 from loom_mesh.storage.archive import Archive
 
 Result = TypeVar("Result")  # An update, or the future of one.
+_Openings = dict[int, list[tuple[int, SketchOpening]]]
 
 
 def get_base_epoch(genesis: Genesis, epoch: int) -> int:
@@ -120,9 +123,9 @@ def _find_other_sketch(
     return next((leaf for leaf in leaves if leaf not in (None, expected)), None)
 
 
-def _read_openings(archive: Archive, case: AuditCase) -> dict[int, list[tuple[int, SketchOpening]]]:
+def _read_openings(archive: Archive, case: AuditCase) -> _Openings:
     """Return the role and the unverified opening of each verdict on a merge, by the merge's epoch."""
-    openings: dict[int, list[tuple[int, SketchOpening]]] = defaultdict(list)
+    openings: _Openings = defaultdict(list)
     for epoch in range(case.first_epoch + 1, case.first_draw_epoch + 1):
         for item in archive.read_entry(epoch).body:
             if isinstance(item, Verdict) and item.opening:
@@ -130,25 +133,42 @@ def _read_openings(archive: Archive, case: AuditCase) -> dict[int, list[tuple[in
     return openings
 
 
+def _find_mismatch(
+    archive: Archive, base: ChainState, epoch: int, group: int, update: Update, openings: _Openings
+) -> Mismatch | None:
+    assignment, manifest = base.get_assignment(epoch), archive.read_entry(epoch).manifest
+    commitment = get_commitments(manifest).get(group) or _find_attested_commitment(archive, base, epoch, group)
+    if commitment and commitment != create_commitment(update):
+        return Mismatch(epoch, assignment.task_id, commitment)
+    statement_hash = _find_other_sketch(assignment, manifest, group, update, openings.get(epoch, ()))
+    return Mismatch(epoch, assignment.task_id, statement_hash) if statement_hash else None
+
+
+def check_stored_epochs(archive: Archive, epochs: range) -> None:
+    """Raise ChainError for the first of `epochs` whose entry or delta is not stored."""
+    for epoch in epochs:
+        if not all(map(archive.store.has_blob, list_part_digests(archive.read_entry(epoch).manifest))):
+            raise MissingBlobError(epoch, "the delta is missing")
+
+
 def replay_case(
     archive: Archive, learner: Learner, case: AuditCase, is_cancelled: Callable[[], bool]
-) -> Mismatch | None:
-    """Return the earliest update of `case` that fails replay. Raises ChainError for a missing base or block."""
+) -> Iterator[Mismatch | None]:
+    """Yield once per delta and task: the mismatch if that is an update of `case` that fails replay, or None.
+
+    Raises ChainError for a missing base or block.
+    """
     genesis, cursor, residual = archive.rules.genesis, TipCursor(archive, learner), None
-    openings = _read_openings(archive, case)
+    openings, first_base_epoch = _read_openings(archive, case), get_base_epoch(genesis, find_replay_start(case))
+    cursor.tip = archive.read_nearest_snapshot(learner, first_base_epoch)
+    for epoch in range(cursor.tip.state.epoch + 1, first_base_epoch):
+        cursor.read_tip(epoch)
+        yield None
     for epoch in range(find_replay_start(case), case.epoch + 1):
         state, checkpoint = cursor.read_tip(get_base_epoch(genesis, epoch))
         task = dataclasses.replace(
             create_task(state, epoch, case.group, is_cancelled), can_release_residual=lambda: True
         )
         update = learner.compute_update(checkpoint, task, residual)
-        assignment, residual = state.get_assignment(epoch), update.residual
-        if epoch not in case.epochs:
-            continue
-        group, manifest = case.group, archive.read_entry(epoch).manifest
-        commitment = get_commitments(manifest).get(group) or _find_attested_commitment(archive, state, epoch, group)
-        if commitment and commitment != create_commitment(update):
-            return Mismatch(epoch, assignment.task_id, commitment)
-        if statement_hash := _find_other_sketch(assignment, manifest, group, update, openings.get(epoch, ())):
-            return Mismatch(epoch, assignment.task_id, statement_hash)
-    return None
+        residual = update.residual
+        yield _find_mismatch(archive, state, epoch, case.group, update, openings) if epoch in case.epochs else None

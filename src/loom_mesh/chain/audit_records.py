@@ -11,7 +11,7 @@ class AuditCase(Record, frozen=True):
     group: int
     residual_start_epoch: int
     members: tuple[int, ...]
-    drawn_nodes: tuple[int, ...] = ()  # Of the current draw. The authors of its verdicts come first.
+    drawn_nodes: tuple[int, ...] = ()  # The authors of the counted verdicts come first.
     is_jury: bool = False
     threshold: int = 0
     valid_count: int = 0
@@ -21,12 +21,19 @@ class AuditCase(Record, frozen=True):
     draw_count: int = 0
     first_draw_epoch: int = 0  # The blocks up to it hold the verdicts on all sampled merges of `epochs`.
     merge_role: int = 0  # In the era's topology; 0 in a case of updates.
-    # The first so many `members` can hold the inputs of the merge. The others are newcomers.
-    merger_count: int = 0  # Reset to 0 if at most a third of them remain when the first jury is drawn.
+    merger_count: int = 0  # The first so many `members` can sign the merge.
+    signer_count: int = 0  # At least so many of those have, after they had synced its inputs.
+    absent_mergers: tuple[int, ...] = ()  # They have stopped since the merge, or have reported a fault of their own.
+    unserved_jurors: tuple[int, ...] = ()  # Of the current draw. They have reported missing inputs, and keep fetching.
+    is_unserved: bool = False  # A jury's threshold of such reports was reached.
 
     @property
     def verdict_authors(self) -> tuple[int, ...]:
         return self.drawn_nodes[: self.valid_count + len(self.mismatches)]
+
+    @property
+    def present_mergers(self) -> set[int]:
+        return set(self.members[: self.merger_count]).difference(self.absent_mergers)
 
     @property
     def auditors(self) -> tuple[int, ...]:
@@ -46,6 +53,7 @@ class AuditState(Record, frozen=True):
     pending: tuple[AuditCase, ...] = ()
     alarms: tuple[AuditCase, ...] = ()  # Merged updates that a jury found invalid.
     passed_count: int = 0
-    dropped_count: int = 0
-    abandoned_epochs: tuple[int, ...] = ()  # Of the latest merges without a verdict whose mergers left before a jury.
+    dropped_count: int = 0  # Of merges whose inputs were withheld.
+    abandoned_count: int = 0  # Of cases that ended without evidence for or against their group.
+    abandoned_epochs: tuple[int, ...] = ()  # Of the latest of those.
     sampled_epoch: int = 0  # The latest one from which cases have been drawn.

@@ -83,6 +83,7 @@ class Assignment(Record, frozen=True, dict=True):
     mergers: tuple[int, ...]  # The group of each merge in the era's topology.
     first_sequence_index: int  # The number of sequences in all earlier tasks.
     task_seconds: float  # The planned duration of its tasks; 0 if their size is fixed.
+    awaits_upgrade: bool = False  # An upgrade is due, but audits are pending.
 
     @property
     def has_task(self) -> bool:
@@ -91,6 +92,8 @@ class Assignment(Record, frozen=True, dict=True):
         if self.base_epoch == 0 and len(self.registry) > 2 * len(self.public_nodes) + MAX_UNMATCHED_FOUNDER_COUNT:
             return False  # Connecting the founders behind NAT fills the first traffic windows of the public ones.
         if self.base_epoch < count_idle_bases(len(self.registry)):
+            return False
+        if self.awaits_upgrade:
             return False
         is_suspended = self.era.is_provisional or controls.is_paused or self.base_epoch < controls.adoption_epoch
         return not is_suspended and not 0 < controls.final_epoch < self.training_epoch

@@ -107,9 +107,9 @@ class StateEditor:
         """Activate the changes that are due, and return the edited state. The default block has no `leader`."""
         pending, authority = [], self._state.authority
         for steering in self._state.pending_steering:
-            if is_due(self._state, steering):
+            if is_activated := is_due(self._state, steering):
                 self._activate_change(steering.change)
-            else:
+            if not is_activated or isinstance(steering.change, Upgrade):  # Audits can still defer an upgrade.
                 pending.append(steering)
         if not has_same_signers(authority, self._state.authority):
             pending.clear()  # Only the retired keys have signed them.
@@ -231,7 +231,8 @@ class StateEditor:
         )
 
     def _apply_verdict(self, verdict: Verdict) -> bool:
-        audits, message = record_verdict(self._audits, verdict), build_operation_message(self._verifier.run_id, verdict)
+        audits = record_verdict(self._audits, verdict, self._state.epoch)
+        message = build_operation_message(self._verifier.run_id, verdict)
         if audits is None or not self._verifier.verify_message([verdict.node_id], message, verdict.signature):
             return False
         self._audits = audits

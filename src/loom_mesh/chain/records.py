@@ -260,6 +260,14 @@ class SketchOpening(Record, frozen=True):
     proof: Annotated[bytes, Meta(max_length=MAX_MERGE_INPUT_COUNT * PROOF_NODE_BYTES)] = b""
 
 
+class MissingInputs(IntEnum):
+    """Why a `Verdict` on a merge has no result."""
+
+    NONE = 0
+    UNSERVED = 1  # Its author is a juror, and the mergers have not sent it the inputs.
+    MERGER_FAULT = 2  # Its author is a merger that may have lost them in a restart, or that lacks the bandwidth.
+
+
 class Verdict(Record, frozen=True, tag=6):
     node_id: Index
     epoch: Index
@@ -267,6 +275,7 @@ class Verdict(Record, frozen=True, tag=6):
     mismatch: Mismatch | None  # The earliest one of the case.
     signature: Signature
     opening: SketchOpening | None = None  # Of a valid merge. The audits of its contributors read it from the ledger.
+    missing_inputs: MissingInputs = MissingInputs.NONE
 
 
 class Forgery(Record, frozen=True, tag=7):

@@ -11,6 +11,7 @@ from loom_mesh.chain.epoch_records import TrainingControls
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import AdoptWeights, Authority, Block, ChangeTraining, Steering, Upgrade
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.task_sizes import MAX_TASK_SIZE
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -101,6 +102,15 @@ def is_due(state: ChainState, steering: Steering) -> bool:
     return steering.epoch <= (state.assignments[-1].epoch if is_training else state.epoch) + 1
 
 
+def apply_upgrade(state: ChainState) -> ChainState:
+    """End the run for the due `state.upgrade`, or assign no task until the audits end. A successor cannot run them."""
+    if state.audits.pending:
+        *earlier, latest = state.assignments
+        return replace(state, upgrade=None, assignments=(*earlier, replace(latest, awaits_upgrade=True)))
+    pending = tuple(item for item in state.pending_steering if not isinstance(item.change, Upgrade))
+    return replace(state, is_finished=True, pending_steering=pending)
+
+
 def has_same_signers(first: Authority, second: Authority) -> bool:
     return (set(first.steering_keys), first.threshold) == (set(second.steering_keys), second.threshold)
 
@@ -140,6 +150,9 @@ def add_restore_point(state: ChainState, block: Block) -> tuple[tuple[int, bytes
 
 
 def change_controls(controls: TrainingControls, change: ChangeTraining) -> TrainingControls:
+    if change.task_seconds and controls.task_seconds:  # Their ratio is the speed of a node that has declared none.
+        sequence_count = round(controls.sequence_count * change.task_seconds / controls.task_seconds)
+        controls = replace(controls, sequence_count=min(max(1, sequence_count), MAX_TASK_SIZE))
     is_sized = change.sequence_count or change.task_seconds
     controls = replace(controls, task_seconds=0.0, max_task_seconds=0.0) if is_sized else controls
     return replace(controls, **{name: value for name, value in asdict(change).items() if value is not None})

@@ -46,7 +46,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, ChainState
-from loom_mesh.chain.steering import add_restore_point, has_training_ended
+from loom_mesh.chain.steering import add_restore_point, apply_upgrade, has_training_ended
 from loom_mesh.chain.task_sizes import advance_task_feedback
 from loom_mesh.chain.thresholds import compute_quorum, has_leader
 from loom_mesh.chain.tree_keys import advance_tree_seeds
@@ -54,6 +54,7 @@ from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.crypto.mountain_range import append_leaf
 from loom_mesh.crypto.signatures import BLS, SignatureScheme
 from loom_mesh.errors import ChainError
+from loom_mesh.learning.hyperparameters import list_trained_row_counts
 from loom_mesh.learning.interface import Checkpoint, Learner
 
 
@@ -198,7 +199,7 @@ class ChainRules:
         return cached[2]
 
     def _compute_state(self, parent: ChainState, content: BlockContent) -> ChainState:
-        block, mesh = content.block, self.genesis.config.mesh
+        block, config = content.block, self.genesis.config
         state = advance_candidates(parent, self._apply_operations(_expire_periods(parent), content.body, block.view))
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
@@ -209,7 +210,8 @@ class ChainRules:
             state, merged.assignment, {group: item for group, item in enumerate(commitments) if item}
         )
         state = visit_rows(indexed := state.inherit_caches(parent))
-        sequence_count = sum(map(merged.assignment.settings.get_task_size, merged_groups))
+        row_counts = list_trained_row_counts(config.model, config.training, merged.assignment.settings, block.epoch)
+        sequence_count = sum(map(row_counts.__getitem__, merged_groups))
         has_ended = has_training_ended(state)
         state = replace(
             state,
@@ -224,11 +226,11 @@ class ChainRules:
             merger_miss_counts=count_merger_misses(parent, block.view, content.manifest),
             task_feedback=advance_task_feedback(state, content, merged_groups),
             restore_points=add_restore_point(parent, block),
-            merged_token_count=parent.merged_token_count + sequence_count * self.genesis.config.model.sequence_length,
+            merged_token_count=parent.merged_token_count + sequence_count * config.model.sequence_length,
         )
-        state = replace(state, audits=advance_audits(state, mesh), tree_seeds=advance_tree_seeds(state))
+        state = replace(state, audits=advance_audits(state, config.mesh), tree_seeds=advance_tree_seeds(state))
         has_unsampled_task = any(assignment.has_task for assignment in list_unsampled_assignments(state))
         awaits_audits = state.audits.pending or (has_unsampled_task and state.merged_token_count)
         is_complete = has_ended and not awaits_audits and all(is_settled(period, block.epoch) for period in periods)
-        state = replace(state, is_finished=is_complete or state.upgrade is not None)
-        return append_assignment(self.genesis, state, parent.assignments[-1]).inherit_caches(indexed)
+        state = append_assignment(self.genesis, replace(state, is_finished=is_complete), parent.assignments[-1])
+        return (apply_upgrade(state) if state.upgrade else state).inherit_caches(indexed)

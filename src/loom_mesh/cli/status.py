@@ -65,8 +65,10 @@ def fetch_status(url: str | None, directory: DataDirectory) -> NodeStatus:
 
 
 def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
-    dropped_text = f"{status.dropped_audit_count} sampled audits were never replayed; check the run with `loom verify`"
-    abandoned_text = "a sampled merge of epoch {} is unaudited, since its group has left; `loom verify` checks it"
+    dropped_text = f"the inputs of {status.dropped_audit_count} sampled merges were withheld; run `loom verify`"
+    abandoned_text = (
+        "a sample of epoch {} is unaudited, since its auditors or inputs were absent; `loom verify` checks it"
+    )
     return [
         *[("AUDIT ALARM", dropped_text)] * (status.dropped_audit_count > 0),
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),

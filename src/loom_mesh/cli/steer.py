@@ -253,6 +253,8 @@ def _describe_readiness(state: ChainState, change: Upgrade | AdoptWeights) -> li
         fields.append(("Not ready", _join_names(state, unready_ids)))
     if isinstance(change, Upgrade) and (condition := explain_missing_founders(state, change)):
         fields.append(("Problem", f"the upgrade also waits until {condition}"))
+    if isinstance(change, Upgrade) and state.assignments[-1].awaits_upgrade:
+        fields.append(("Audits", f"training is suspended, and the upgrade follows {len(state.audits.pending)} audits"))
     return fields
 
 

@@ -19,6 +19,7 @@ class Inheritance(NamedTuple):
     adoption_epoch: int = 0  # The block of the latest adoption of weights.
     failed_audit_epochs: tuple[int, ...] = ()  # The successor neither continues audits nor shows their alarms.
     unfinished_audit_count: int = 0
+    withheld_merge_count: int = 0
 
     @property
     def state(self) -> InheritedState:

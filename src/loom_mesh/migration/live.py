@@ -60,7 +60,8 @@ def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequen
         planned_node_count=genesis.plan.node_count,
         adoption_epoch=state.controls.adoption_epoch,
         failed_audit_epochs=tuple(case.epoch for case in audits.alarms),
-        unfinished_audit_count=len(audits.pending) + audits.dropped_count + len(audits.abandoned_epochs),
+        unfinished_audit_count=len(audits.pending) + audits.abandoned_count,
+        withheld_merge_count=audits.dropped_count,
     )
 
 

@@ -318,6 +318,7 @@ def test_run_that_ends_at_its_target_loss_does_not_wait_for_its_last_audits(scen
         record_history(scenario_path, tmp_path, ends_at_target_loss=True, mesh=mesh, faults=faults, **changes)
     )
     assert list_failures(report) == [] and report["pending_audit_count"] > 0 == report["dropped_audit_count"]
+    assert report["abandoned_audit_count"] == 0
     assert report["finalized_epoch_count"] < report["last_merged_epoch"] + 20
 
 

@@ -58,8 +58,8 @@ function renderStatus(status, overview) {
   getElement("state").className = status.phase === "banned" ? "alert" : "";
   const alerts = [
     ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
-    ...(status.dropped_audit_count ? [`Audit alarm: ${status.dropped_audit_count} sampled audits were never replayed.`] : []),
-    ...status.abandoned_audit_epochs.map((epoch) => `Audit: a sampled merge of epoch ${epoch} is unaudited, since its group has left.`),
+    ...(status.dropped_audit_count ? [`Audit alarm: the inputs of ${status.dropped_audit_count} sampled merges were withheld.`] : []),
+    ...status.abandoned_audit_epochs.map((epoch) => `Audit: a sample of epoch ${epoch} is unaudited, since its auditors or inputs were absent.`),
     ...Object.values(training.alarms).map((text) => `Alarm: ${text}.`),
     ...[...status.network.warnings, ...status.source_warnings].map((text) => `Warning: ${text}.`),
     status.stall_reason && `Stalled for ${Math.round(status.seconds_since_finalization)} s: ${status.stall_reason}.`,

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import secrets
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -58,9 +59,9 @@ def create_successor(directory: DataDirectory, arguments: argparse.Namespace) ->
     )
     successor = _assign_run_id(directory, replace(successor, predecessor=predecessor), replaced)
     switch_run(source, successor, learner, checkpoint)
-    if audit_alarms := _list_audit_alarms(inheritance):
-        command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
-        print(f"AUDIT ALARM: in the old run, {', and '.join(audit_alarms)}; check it with `{command}`")
+    command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
+    for label, text in _iterate_audit_alerts(inheritance):
+        print(f"{label}: in the old run, {text}; check it with `{command}`")
 
 
 def _derive_initial_inheritance(directory: DataDirectory) -> Inheritance:
@@ -180,8 +181,10 @@ def _create_seed(directory: DataDirectory, successor: Genesis) -> bytes:
     return hash_values("successor", path.read_bytes(), bytes(path.resolve()), successor.run_id)
 
 
-def _list_audit_alarms(inheritance: Inheritance) -> list[str]:
-    alarms = [f"a merged update of epoch {epoch} failed replay" for epoch in inheritance.failed_audit_epochs]
-    if inheritance.unfinished_audit_count:
-        alarms.append(f"{inheritance.unfinished_audit_count} sampled audits were never completed")
-    return alarms
+def _iterate_audit_alerts(inheritance: Inheritance) -> Iterator[tuple[str, str]]:
+    for epoch in inheritance.failed_audit_epochs:
+        yield "AUDIT ALARM", f"a merged update of epoch {epoch} failed replay"
+    if count := inheritance.withheld_merge_count:
+        yield "AUDIT ALARM", f"the inputs of {count} sampled merges were withheld"
+    if count := inheritance.unfinished_audit_count:
+        yield "Audit", f"{count} sampled audits were never completed"

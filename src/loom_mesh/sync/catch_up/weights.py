@@ -31,6 +31,7 @@ COMPRESSED_SNAPSHOT_SHARE = 0.6
 MIRROR_SNAPSHOT_SHARE = 0.06  # No traffic cap limits a mirror, so it is about ten times as fast as peers.
 CURRENT_BASE_DISCOUNT = 0.5  # A switch discards the chunks in flight, and the servers' pins.
 FAILURE_COST_FACTOR = 4.0  # For each timeout of a base, whose data all peers may lack.
+OLD_SNAPSHOT_EPOCHS = 32  # An auditor that replays another case does not repeat its request meanwhile.
 MAX_FAILURE_COUNT = 16
 # For each snapshot that this catch-up has loaded or abandoned. If their cost is underestimated, none ever ends it.
 REPEAT_COST_FACTOR = 2.0
@@ -56,8 +57,8 @@ class WeightSync:
         self._fetcher, self._channel, self._checkpoint_bytes = fetcher, channel, checkpoint_bytes
         self.mirror: SnapshotMirror | None = None  # Set before `resume_download`.
         self._snapshot: SnapshotDownload | MirrorDownload | None = None
-        self._adoption: SnapshotDownload | None = None  # Of the weights that the block after the tip adopts.
-        self._adoption_epoch = 0  # Of that block.
+        self._adoption: SnapshotDownload | None = None  # Of the weights that the next block adopts, or an audit's base.
+        self._adoption_epoch = 0  # The tip at which that download ends.
         self._is_adoption_submitted = self._is_adoption_stored = False  # A job turns the download into a snapshot.
         self._is_loading = False
         self._part_epochs: dict[bytes, int] = {}  # By the digest of each requested part.
@@ -92,13 +93,28 @@ class WeightSync:
 
     def request_adopted_weights(self, change: AdoptWeights) -> None:
         """Download the weights of `change`, which the block after the tip performs. A later snapshot may not exist."""
-        self._end_obsolete_adoption()
-        if not (self._adoption or self._snapshot):
-            self._adoption = self._create_download(change.source_epoch, change.weights_root, self._handle_adopted_chunk)
-            self._adoption_epoch = self._ledger.tip_epoch + 1
-            self._is_adoption_submitted = self._is_adoption_stored = False
+        if self._adoption and self._adoption.root != change.weights_root and not self._adoption.is_complete():
+            self._cancel_adoption()  # It precedes the base of an audit.
+        if self._request_old_weights(change.source_epoch, change.weights_root, self._ledger.tip_epoch + 1):
             self._outbox.record_event("adopted_weights_requested", epoch=change.source_epoch)
+
+    def request_old_snapshot(self, epoch: int) -> None:
+        """Download and store the snapshot of a stored entry. The download ends unless the call is repeated."""
+        if entry := self._archive.find_entry(epoch):
+            self._request_old_weights(epoch, entry.block.weights_root, self._ledger.tip_epoch + OLD_SNAPSHOT_EPOCHS)
+
+    def _request_old_weights(self, epoch: int, root: bytes, expiry_epoch: int) -> bool:
+        """Return whether a download has started."""
+        self._end_obsolete_adoption()
+        if self._adoption and self._adoption.root != root and self._is_adoption_stored:
+            self._cancel_adoption()
+        if is_started := not (self._adoption or self._snapshot):
+            self._adoption = self._create_download(epoch, root, self._handle_adopted_chunk)
+            self._is_adoption_submitted = self._is_adoption_stored = False
+        if self._adoption and self._adoption.root == root:
+            self._adoption_epoch = expiry_epoch
         self._continue_adoption()
+        return is_started
 
     def predict_snapshot_epoch(self) -> int:
         """Return the oldest snapshot that this node may choose once its ledger is complete, or 0 for none."""

@@ -16,7 +16,7 @@ from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Task, Update
 from loom_mesh.learning.slice_codec import decode_slice, encode_slice
-from loom_mesh.network.chunks import MERGE_INPUT_STREAM, Chunk
+from loom_mesh.network.chunks import MERGE_INPUT_STREAM, ChunkRequest
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Message
 from loom_mesh.testbed.adversaries.behavior import Behavior
@@ -104,10 +104,10 @@ class ForgeMerge(ForgeSameDirection):
 
 
 class ForgeMergeAndWithhold(ForgeMerge):
-    """Also sends the inputs of its merges to no auditor."""
+    """Also ignores the auditors that request the inputs of its merges."""
 
-    def rewrite_outbound(self, peer: Peer, message: Message) -> Sequence[Message | bytes]:
-        return [] if isinstance(message, Chunk) and message.key.stream == MERGE_INPUT_STREAM else [message]
+    def accept_inbound(self, peer: Peer, message: Message) -> bool:
+        return not (isinstance(message, ChunkRequest) and message.key.stream == MERGE_INPUT_STREAM)
 
 
 class ForgeUnderTrueCommitment(ForgeSameDirection):

@@ -262,6 +262,7 @@ def _summarize_credit(history: History, chain: RecordedChain) -> Report:
         "pending_audit_count": len(state.audits.pending),
         "passed_audit_count": state.audits.passed_count,
         "dropped_audit_count": state.audits.dropped_count,
+        "abandoned_audit_count": state.audits.abandoned_count,
         "audit_alarm_count": len(state.audits.alarms),
     }
 
