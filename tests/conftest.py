@@ -20,7 +20,12 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
 from loom_mesh.chain.config import MeshConfig, RunConfig
-from loom_mesh.chain.credit import build_receipt_message, derive_period_secret, get_period_topic
+from loom_mesh.chain.credit import (
+    build_receipt_message,
+    create_missing_commitments,
+    derive_period_secret,
+    get_period_topic,
+)
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.parts import ABSENT_LEAF, build_result
 from loom_mesh.chain.records import (
@@ -163,10 +168,11 @@ class StoredChain:
             derive_period_secret(period, hashes, period.epoch_mask),
             encode_mask(2 ** len(period.members) - 1),
         )
-        message = build_vote_message(self.genesis.run_id, get_period_topic(period), derive_update_key(secret))
+        key, commitments = derive_update_key(secret), create_missing_commitments(period, hashes)
+        message = build_vote_message(self.genesis.run_id, get_period_topic(period), key + commitments)
         votes = [self.keys[node_id].sign_message(message) for node_id in period.members]
         attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
-        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", derive_update_key(secret), attestation)
+        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", key, attestation, commitments)
         return replace(receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt)))
 
     def _certify_block(self, manifest, weights_root, body):

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from loom_mesh.chain import credit
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.credit import build_receipt_message, create_tally, get_period_topic
+from loom_mesh.chain.credit import build_receipt_message, create_missing_commitments, create_tally, get_period_topic
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import (
     Equivocation,
@@ -30,8 +30,10 @@ DIGESTS = (bytes(32), bytes(range(32)))
 
 def create_receipt(chain, period, member_mask, missing_signer_count=0, secret=bytes(32)):
     key, signers = derive_update_key(secret), period.attesters[: period.threshold - missing_signer_count]
-    attestation = chain.create_certificate(get_period_topic(period), key, period.attesters, signers).aggregate
-    receipt = Receipt(period.last_epoch, period.group, Tally(encode_mask(member_mask)), b"", key, attestation)
+    hashes = {epoch: chain.get_change_hash(epoch, period.group) for epoch in period.epochs}
+    commitments, tally = create_missing_commitments(period, hashes), Tally(encode_mask(member_mask))
+    certificate = chain.create_certificate(get_period_topic(period), key + commitments, period.attesters, signers)
+    receipt = Receipt(period.last_epoch, period.group, tally, b"", key, certificate.aggregate, commitments)
     return replace(receipt, signature=sign_with_update(secret, build_receipt_message(chain.genesis.run_id, receipt)))
 
 

@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
+from loom_mesh.chain.credit import find_period
 from loom_mesh.chain.open_credit import MAX_PRESENT_VISIT_COUNT, VISIT_INTERVAL_EPOCHS, iterate_owned_tasks
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
@@ -10,6 +11,8 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.claims import TaskResult
 from loom_mesh.membership.proofs import create_late_proof
+from tests.chain.test_credit_and_bans import create_receipt
+from tests.chain.test_successor import use_provable_commitments
 
 
 @pytest.fixture
@@ -108,3 +111,17 @@ def test_leaver_proves_the_task_that_its_removal_block_assigned_after_its_period
     append_blocks(chain, 200)
     assert chain.append_block(create_proof(chain, node_id, last_epoch)).credits[node_id] == last_epoch
     assert not any(iterate_owned_tasks(chain.state, state.get_key_hash(node_id)))
+
+
+@pytest.mark.parametrize("omitted_epoch", [5, OFFSET_WINDOW_EPOCHS])
+def test_first_receipt_supplies_the_commitment_of_an_omitted_task(create_chain, omitted_epoch):
+    use_provable_commitments(chain := create_chain(era_epochs=256))
+    append_blocks(chain, omitted_epoch - 1)
+    chain.append_block(omitted_groups=[0])
+    period = find_period(chain.append_block().credit_periods, 0, omitted_epoch + 1)
+    receipt, proof = create_receipt(chain, period, 0b10), create_proof(chain, period.members[0], omitted_epoch)
+    assert not chain.is_accepted(proof)
+    assert not any(chain.is_accepted(replace(receipt, commitments=item)) for item in (b"", bytes(6)))
+    chain.append_block(receipt)
+    append_blocks(chain, 30)
+    assert chain.append_block(proof).credits[period.members[0]] == omitted_epoch

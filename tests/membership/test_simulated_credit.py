@@ -137,6 +137,33 @@ def test_tasks_before_a_crash_are_credited_whenever_the_node_returns(period_epoc
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)
 
 
+def omit_task(simulation, epoch):
+    """No node submits its update of `epoch`. The next updates carry that residual."""
+    for host in filter(lambda host: host.process, simulation.hosts):
+        exchange = host.process.core.exchange
+        exchange.submit_update = lambda task_epoch, *arguments, submit=exchange.submit_update: (
+            task_epoch != epoch and submit(task_epoch, *arguments)
+        )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_leaver", [False, True])
+def test_last_task_of_a_stopped_node_is_credited_although_its_block_omitted_it(period_epochs, is_leaver):
+    simulation = start_mesh({"group_count": 1, "era_epochs": 32}, node_count=7)
+    omit_task(simulation, omitted_epoch := 20)
+    owner = simulation.hosts[0]
+    assert simulation.run_until(lambda: omitted_epoch in owner.process.core.membership.results)
+    owner.process.core.services.trainer.stop()
+    simulation.request_leave(owner) if is_leaver else simulation.stop_process(owner)
+    assert simulation.run_to_epoch(70) and not owner.is_running
+    merged = [list_merged_groups(simulation.monitor.chain[omitted_epoch + index].entry.manifest) for index in (0, 1)]
+    assert merged == [(), (0,)]
+    if not is_leaver:
+        restart_first_host(simulation)
+    blocks = simulation.monitor.chain.values()
+    assert any((omitted_epoch, 0) in iterate_credited_updates(block.state) for block in blocks)
+
+
 def test_leaver_of_three_nodes_gets_all_credit(period_epochs):
     simulation = start_mesh({"group_count": 1}, node_count=3)
     simulation.request_leave(simulation.hosts[0])

@@ -3,6 +3,8 @@
 The secret of a period hashes all of its results, and is never sent. The group attests the secret's public key, and
 whoever signs under that key has therefore run every task of the period. See journal/credit-receipts.md
 and journal/late-receipts.md.
+
+The first receipt also supplies the commitments that the period's blocks lack, so that each task has a proof of its own.
 """
 
 import math
@@ -13,7 +15,8 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask, select_members
-from loom_mesh.chain.epoch_records import Assignment
+from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
+from loom_mesh.chain.epoch_records import Assignment, MergedEpoch
 from loom_mesh.chain.records import (
     MAX_PERIOD_EPOCHS,
     MAX_TALLY_LENGTH,
@@ -88,13 +91,12 @@ def list_creditable_epochs(state: ChainState, period: CreditPeriod, node_id: int
     return [epoch for epoch in epochs if state.is_creditable(state.banned.get(node_id), epoch)]
 
 
-def advance_periods(
-    state: ChainState, assignment: Assignment, merged_groups: Container[int]
-) -> tuple[CreditPeriod, ...]:
-    """Add the epoch of `assignment` to the period of each merged group.
+def advance_periods(state: ChainState, merged: MergedEpoch, merged_groups: Container[int]) -> tuple[CreditPeriod, ...]:
+    """Add the epoch of `merged` to the period of each merged group.
 
     A merged sketch proves that its attesters ran the earlier tasks of its residual, so omitted ones earn credit too.
     """
+    assignment = merged.assignment
     epoch, era, epoch_count = assignment.epoch, assignment.era, count_period_epochs(assignment)
     periods = state.credit_periods
     kept = {(period.group, period.first_epoch): period for period in periods}
@@ -115,8 +117,12 @@ def advance_periods(
         else:  # Proofs and departed newcomers remain.
             credited = dict.fromkeys(members, 0) | dict(zip(extended.members, extended.credited, strict=True))
             members, masks = tuple(credited), tuple(credited.values())
+        omitted = range(extended.last_epoch + 1 if extended else first_epoch, epoch + (not merged.commitments[group]))
+        uncommitted_mask = build_mask(item - first_epoch for item in omitted)
         kept[group, first_epoch] = CreditPeriod(
-            group, first_epoch, epoch, claim_epoch, members, attester_count, era.threshold, masks
+            *(group, first_epoch, epoch, claim_epoch, members, attester_count, era.threshold, masks),
+            uncommitted_mask=uncommitted_mask | (extended.uncommitted_mask if extended else 0),
+            residual_start_epoch=start_epoch,
         )
     if not assignment.has_task or assignment.training_epoch == assignment.controls.final_epoch:
         # No task extends the open periods, and blocks without a delta have room for more receipts.
@@ -145,6 +151,21 @@ def hash_period_results(change_hashes: Mapping[int, bytes], epochs: Iterable[int
 def derive_period_secret(period: CreditPeriod, change_hashes: Mapping[int, bytes], epoch_mask: int) -> bytes:
     """Hash the results of the epochs of `period` that `epoch_mask` selects. `change_hashes` is by epoch."""
     return hash_period_results(change_hashes, select_members(epoch_mask, period.epochs))
+
+
+def create_missing_commitments(period: CreditPeriod, change_hashes: Mapping[int, bytes]) -> bytes:
+    """Return `Receipt.commitments`. `change_hashes` is by epoch."""
+    return b"".join(
+        hash_update_key(create_commitment_salt(epoch, period.group), derive_update_key(change_hashes[epoch]))
+        for epoch in period.uncommitted_epochs
+    )
+
+
+def split_commitments(period: CreditPeriod, receipt: Receipt) -> dict[int, bytes]:
+    """Return those of a valid first receipt, by epoch."""
+    starts = range(0, len(receipt.commitments), KEY_COMMITMENT_BYTES)
+    commitments = (receipt.commitments[start : start + KEY_COMMITMENT_BYTES] for start in starts)
+    return dict(zip(period.uncommitted_epochs, commitments, strict=True))
 
 
 def get_period_topic(period: CreditPeriod) -> Topic:
@@ -194,6 +215,7 @@ def _is_padded(period: CreditPeriod, receipt: Receipt) -> bool:
         or not all(start < stop <= len(period.epochs) for start, stop, *_ in tally.ranges)
         or any(index >= member_count for item in tally.ranges for index in item[2:])
         or len(signers) > MAX_ATTESTER_COUNT // 8
+        or len(receipt.commitments) != bool(signers) * KEY_COMMITMENT_BYTES * period.uncommitted_mask.bit_count()
     )
 
 
@@ -229,7 +251,9 @@ def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) ->
     is_attested = period.key or (
         receipt.attestation
         and verifier.verify_certificate(
-            Certificate(get_period_topic(period), key, receipt.attestation), period.attesters, period.threshold
+            Certificate(get_period_topic(period), key + receipt.commitments, receipt.attestation),
+            period.attesters,
+            period.threshold,
         )
     )
     return replace(period, key=key, credited=credited) if is_attested else None

@@ -101,11 +101,27 @@ def replace_rows(state: ChainState, rows: Iterable[OpenTasks]) -> ChainState:
 
 def add_commitments(state: ChainState, assignment: Assignment, commitments: Mapping[int, Commitment]) -> ChainState:
     """`commitments` are by group."""
+    epoch, start_epochs = assignment.epoch, assignment.residual_start_epochs
+    return _insert_commitments(
+        state, [(group, start_epochs[group], epoch, item) for group, item in commitments.items()]
+    )
+
+
+def add_period_commitments(
+    state: ChainState, period: CreditPeriod, commitments: Mapping[int, Commitment]
+) -> ChainState:
+    """`commitments` are by epoch."""
+    items = [(period.group, period.residual_start_epoch, *item) for item in commitments.items()]
+    return _insert_commitments(state, items) if items else state
+
+
+def _insert_commitments(state: ChainState, items: Iterable[tuple[int, int, int, Commitment]]) -> ChainState:
+    """Each of `items` has a group, the start of its residual, an epoch and the commitment."""
     rows = {(row.run_prefix, row.group, row.first_epoch): row for row in state.open_tasks}
-    for group, commitment in commitments.items():
-        key = CURRENT_RUN, group, find_change_start(assignment.epoch, assignment.residual_start_epochs[group])
+    for group, residual_start_epoch, epoch, commitment in items:
+        key = CURRENT_RUN, group, find_change_start(epoch, residual_start_epoch)
         row = rows.get(key) or OpenTasks(*key, b"", b"")
-        table = _unpack_table(_COMMITMENT, row.commitments) | {assignment.epoch - row.first_epoch: commitment}
+        table = _unpack_table(_COMMITMENT, row.commitments) | {epoch - row.first_epoch: commitment}
         rows[key] = replace(row, commitments=_pack_table(_COMMITMENT, table))
     return replace(state, open_tasks=tuple(rows.values()))
 

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import WITNESS_COUNT
 from loom_mesh.chain.audit_cases import JURY_SIZE, is_refuted_by_alarm, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.credit import apply_receipt, find_period
+from loom_mesh.chain.credit import apply_receipt, find_period, split_commitments
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.open_credit import add_period_commitments
 from loom_mesh.chain.pace import append_declaration
 from loom_mesh.chain.records import (
     Absence,
@@ -198,6 +199,8 @@ class StateEditor:
         self._state = replace(
             self._state, credit_periods=tuple(updated if item is period else item for item in periods)
         )
+        if not period.key:
+            self._state = add_period_commitments(self._state, period, split_commitments(period, receipt))
         for node_id, previous_mask, mask in zip(period.members, period.credited, updated.credited, strict=True):
             if mask != previous_mask:
                 self._registry.add_credit(node_id, select_members(mask ^ previous_mask, period.epochs))

@@ -205,6 +205,8 @@ class Receipt(Record, frozen=True, tag=3):
     signature: Ed25519Signature  # Under the period's key.
     key: OptionalDigest = b""  # Only the first receipt of a period needs the key and its attestation.
     attestation: Aggregate | None = None
+    # The attestation covers these too: the key commitments of the period's `uncommitted_mask`, concatenated.
+    commitments: Annotated[bytes, Meta(max_length=MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
 
 
 class OpenTasks(Record, frozen=True):

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.account_index import AccountIndex
 from loom_mesh.chain.audit_records import AuditState
+from loom_mesh.chain.bitmaps import select_members
 from loom_mesh.chain.caching import cache_latest_call, list_changed_indices
 from loom_mesh.chain.epoch_records import Assignment, Era, MergedEpoch, Roster, TrainingControls
 from loom_mesh.chain.node_ids import NodeIds, create_id_array, toggle_nodes
@@ -92,6 +94,8 @@ class CreditPeriod(Record, frozen=True):
     threshold: int
     credited: tuple[int, ...]  # By member, a mask of `epochs`.
     key: bytes = b""  # From the first receipt.
+    uncommitted_mask: int = 0  # Of the `epochs` whose blocks hold no commitment of the group.
+    residual_start_epoch: int = 0
 
     @property
     def epochs(self) -> range:
@@ -100,6 +104,10 @@ class CreditPeriod(Record, frozen=True):
     @property
     def epoch_mask(self) -> int:
         return (1 << len(self.epochs)) - 1
+
+    @property
+    def uncommitted_epochs(self) -> Sequence[int]:
+        return select_members(self.uncommitted_mask, self.epochs)
 
     @property
     def attesters(self) -> tuple[int, ...]:

@@ -204,7 +204,7 @@ class ChainRules:
         commitments = tuple(map(get_commitments(content.manifest).get, range(parent.assignments[0].era.group_count)))
         merged = MergedEpoch(parent.assignments[0], commitments)
         merged_groups = set(list_merged_groups(content.manifest))
-        periods = advance_periods(state, merged.assignment, merged_groups)
+        periods = advance_periods(state, merged, merged_groups)
         state = void_tasks_of_offenders(parent, replace(state, credit_periods=periods))
         state = add_commitments(
             state, merged.assignment, {group: item for group, item in enumerate(commitments) if item}

@@ -13,6 +13,7 @@ from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.credit import (
     build_receipt_message,
     count_claim_epochs,
+    create_missing_commitments,
     create_tally,
     derive_period_secret,
     find_late_attempt,
@@ -149,7 +150,8 @@ class Claimant:
                     continue
             self._sent[last_epoch], secret = (attempt, mask), derive_period_secret(period, hashes, mask)
             can_attest = mask == period.epoch_mask and index < period.attester_count and not period.key
-            vote = local.sign_vote(get_period_topic(period), derive_update_key(secret)) if can_attest else b""
+            digest = derive_update_key(secret) + create_missing_commitments(period, hashes) if can_attest else b""
+            vote = local.sign_vote(get_period_topic(period), digest) if can_attest else b""
             claim = Claim(last_epoch, mask, _compute_proof(secret, local.node_id), vote)
             yield DueClaim(claim, list_collectors(state, period, attempt), is_in_time and late_attempt > 0)
 
@@ -213,21 +215,23 @@ def _build_receipt(
     if not masks:
         return None
     secret = derive_period_secret(period, hashes, period.epoch_mask)
-    key = derive_update_key(secret)
-    attestation = None if period.key else _aggregate_votes(local, period, collection, key)
+    key, commitments = derive_update_key(secret), b"" if period.key else create_missing_commitments(period, hashes)
+    attestation = None if period.key else _aggregate_votes(local, period, collection, key + commitments)
     if not (attestation or period.key == key):
         return None
     fields = period.last_epoch, period.group, create_tally(period, masks)
     signature = sign_with_update(secret, build_receipt_message(local.run_id, Receipt(*fields, b"")))
-    return Receipt(*fields, signature, key if attestation else b"", attestation)
+    return Receipt(*fields, signature, key if attestation else b"", attestation, commitments)
 
 
-def _aggregate_votes(local: LocalState, period: CreditPeriod, collection: _Collection, key: bytes) -> Aggregate | None:
+def _aggregate_votes(
+    local: LocalState, period: CreditPeriod, collection: _Collection, digest: bytes
+) -> Aggregate | None:
     """Verify each attester's signature at most once."""
     votes: dict[int, bytes] = {}
     for index, node_id in enumerate(period.attesters):
         if (claim := collection.claims.get(node_id)) and claim.vote and node_id not in collection.votes:
-            is_valid = local.verifier.verify_vote([node_id], get_period_topic(period), key, claim.vote)
+            is_valid = local.verifier.verify_vote([node_id], get_period_topic(period), digest, claim.vote)
             collection.votes[node_id] = claim.vote if is_valid else b""
         if vote := collection.votes.get(node_id):
             votes[index] = vote

@@ -2,7 +2,13 @@
 
 from collections.abc import Container, Iterator, Mapping
 
-from loom_mesh.chain.credit import PROOF_ATTEMPT, hash_period_results, list_creditable_epochs, locate_attempt
+from loom_mesh.chain.credit import (
+    MAX_OMITTED_EPOCHS,
+    PROOF_ATTEMPT,
+    hash_period_results,
+    list_creditable_epochs,
+    locate_attempt,
+)
 from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
     MAX_PRESENT_VISIT_COUNT,
@@ -148,11 +154,22 @@ def estimate_late_prover_count(state: ChainState) -> int:
     return count_registered_owners(state, inherited_rows[-MAX_MIGRATED_ROW_COUNT:])
 
 
+def _has_omitted_result(state: ChainState, results: Mapping[int, TaskResult]) -> bool:
+    """Return whether no period holds the latest result yet, and the next block can merge its residual."""
+    epoch, assignment = max(results, default=-MAX_OMITTED_EPOCHS), state.assignments[0]
+    if not assignment.has_task or epoch + MAX_OMITTED_EPOCHS < assignment.epoch or epoch < assignment.era.start_epoch:
+        return False
+    group = results[epoch].group
+    is_merged = any(period.group == group and period.last_epoch >= epoch for period in state.credit_periods)
+    return not is_merged and assignment.residual_start_epochs[group] <= epoch
+
+
 def has_pending_credit(local: LocalState, results: Mapping[int, TaskResult]) -> bool:
     """Return whether a result still awaits its block, a receipt or a proof."""
     state, periods = local.state, _list_uncredited_results(local, results).values()
     return local.node_id not in state.banned and (
         max(results, default=0) > state.epoch
+        or _has_omitted_result(state, results)
         or any(locate_attempt(period, state.epoch)[0] < PROOF_ATTEMPT for period in periods)
         or any(iterate_due_proofs(local, results, is_leaving=True))
     )
