@@ -1,8 +1,10 @@
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
-from loom_mesh.chain.credit import find_period
+from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, find_period
 from loom_mesh.chain.open_credit import MAX_PRESENT_VISIT_COUNT, VISIT_INTERVAL_EPOCHS, iterate_owned_tasks
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
@@ -10,7 +12,7 @@ from loom_mesh.chain.state import decode_state
 from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.proofs import create_late_proof
+from loom_mesh.membership.proofs import create_late_proof, has_pending_credit
 from tests.chain.test_credit_and_bans import create_receipt
 from tests.chain.test_successor import use_provable_commitments
 
@@ -125,3 +127,14 @@ def test_first_receipt_supplies_the_commitment_of_an_omitted_task(create_chain, 
     chain.append_block(receipt)
     append_blocks(chain, 30)
     assert chain.append_block(proof).credits[period.members[0]] == omitted_epoch
+
+
+def test_omitted_result_is_pending_until_its_residual_is_cleared(chain):
+    node_id, results = chain.state.assignments[0].groups[0][0], {5: TaskResult(0, chain.get_change_hash(5, 0))}
+
+    def is_pending():
+        state = chain.append_block(omitted_groups=[0])
+        return has_pending_credit(SimpleNamespace(state=state, node_id=node_id, key=chain.keys[node_id]), results)
+
+    assert is_pending() and is_pending()
+    assert not all(is_pending() for _ in range(MAX_OMITTED_EPOCHS))

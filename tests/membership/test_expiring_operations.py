@@ -3,15 +3,21 @@
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.open_credit import MAX_PRESENT_VISIT_COUNT, VISIT_INTERVAL_EPOCHS, iterate_owned_tasks
+from loom_mesh.chain.open_credit import (
+    MAX_EXPIRY_DELAY_EPOCHS,
+    MAX_PRESENT_VISIT_COUNT,
+    VISIT_INTERVAL_EPOCHS,
+    iterate_owned_tasks,
+)
 from loom_mesh.chain.records import FalseResult, Kind, LateProof, Presence, Topic
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT
+from loom_mesh.chain.state import RECENT_EPOCH_COUNT, decode_state
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.membership import pool
 from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.membership.proofs import ProofSchedule
 from loom_mesh.membership.routine_rate import RoutineRate
 from tests.chain.conftest import ChainBuilder
-from tests.chain.test_credit_and_bans import DIGESTS
+from tests.chain.test_credit_and_bans import DIGESTS, create_receipt
 from tests.chain.test_result_proofs import append_blocks, create_proof
 from tests.chain.test_successor import use_provable_commitments
 from tests.membership.test_gossip import deliver_operations, get_core
@@ -39,17 +45,49 @@ def select_full_body(chain, operations):
     return body
 
 
-@pytest.mark.parametrize("prover_count", [1, 80, 110])
-def test_open_credit_does_not_expire_in_full_bodies(request, prover_count):
+@pytest.mark.parametrize("prover_count", [1, 80, 110, pytest.param(200, marks=pytest.mark.slow)])
+def test_open_credit_does_not_expire_in_full_bodies(prover_count):
     chain = create_chain_with_open_credit(max(40, prover_count), task_count=1)
     proofs = [create_proof(chain, node_id, 1) for node_id in range(prover_count)]
-    for _ in range(EXPIRY_EPOCHS):
+    for _ in range(max(EXPIRY_EPOCHS, VISIT_INTERVAL_EPOCHS + prover_count // 2)):
         chain.append_block(*select_full_body(chain, proofs), is_empty=True)
-    assert not chain.state.open_tasks
-    if prover_count == 110:
-        reason = "48 full bodies hold only 96 proofs"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert chain.state.credits[:prover_count] == (1,) * prover_count
+    for _ in range((prover_count > 1) * (MAX_EXPIRY_DELAY_EPOCHS + VISIT_INTERVAL_EPOCHS)):
+        chain.append_block(is_empty=True)
+    assert not chain.state.open_tasks
+
+
+def test_open_credit_does_not_expire_in_default_blocks():
+    chain = create_chain_with_open_credit(8, task_count=1)
+    for _ in range(EXPIRY_EPOCHS):
+        chain.append_block(is_empty=True, view=VIEWS_PER_ROUND)
+    assert chain.append_block(create_proof(chain, 0, 1), is_empty=True).credits[0] == 1
+
+
+@pytest.mark.parametrize("era_epochs", [4, 256])
+def test_evidence_outlasts_the_recent_epochs_in_a_large_mesh(era_epochs):
+    chain, evidence = ChainBuilder(160, era_epochs=era_epochs), {}
+    for epoch in range(1, 41):
+        assignment, topic = chain.append_block().recent[-1].assignment, Topic(Kind.ATTEST, epoch, 0, 0)
+        attesters, task_id = assignment.era.get_attesters(0), assignment.task_id
+        attestation = chain.create_certificate(topic, DIGESTS[0], attesters, attesters, task_id)
+        evidence[epoch] = FalseResult(5, DIGESTS[1], chain.sign_vote(5, topic, DIGESTS[1] + task_id), attestation)
+    chain.state = decode_state(chain.state.encode_fields())
+    accepted = [epoch for epoch, item in evidence.items() if chain.is_accepted(item)]
+    assert accepted == list(range(23, 41))
+    assert accepted == [
+        epoch for epoch, item in evidence.items() if not pool.is_expired_evidence(chain.state, item, 41)
+    ]
+    assert len(chain.state.past_eras) <= 4
+
+
+def test_receipts_that_fill_a_body_leave_room_for_a_join():
+    chain = ChainBuilder(16)
+    append_blocks(chain, 8)
+    receipts = [create_receipt(chain, period, 1) for period in chain.state.credit_periods]
+    joins = [chain.create_join(f"joiner{index}") for index in range(4)]
+    body = pool.OperationPool().select_body(chain.rules, chain.state, (), [*receipts, *joins])
+    assert len(set(joins) & set(body)) == 1 and 2 < len(body) < len(receipts)
 
 
 def test_flood_of_expiring_proofs_displaces_no_attendance_join_or_presence():

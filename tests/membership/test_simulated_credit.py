@@ -5,6 +5,7 @@ from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import LateProof, list_merged_groups
 from loom_mesh.membership import pool
+from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.routine_rate import RoutineRate
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -137,31 +138,42 @@ def test_tasks_before_a_crash_are_credited_whenever_the_node_returns(period_epoc
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)
 
 
-def omit_task(simulation, epoch):
-    """No node submits its update of `epoch`. The next updates carry that residual."""
-    for host in filter(lambda host: host.process, simulation.hosts):
-        exchange = host.process.core.exchange
-        exchange.submit_update = lambda task_epoch, *arguments, submit=exchange.submit_update: (
-            task_epoch != epoch and submit(task_epoch, *arguments)
-        )
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("is_leaver", [False, True])
-def test_last_task_of_a_stopped_node_is_credited_although_its_block_omitted_it(period_epochs, is_leaver):
-    simulation = start_mesh({"group_count": 1, "era_epochs": 32}, node_count=7)
-    omit_task(simulation, omitted_epoch := 20)
-    owner = simulation.hosts[0]
-    assert simulation.run_until(lambda: omitted_epoch in owner.process.core.membership.results)
-    owner.process.core.services.trainer.stop()
-    simulation.request_leave(owner) if is_leaver else simulation.stop_process(owner)
-    assert simulation.run_to_epoch(70) and not owner.is_running
-    merged = [list_merged_groups(simulation.monitor.chain[omitted_epoch + index].entry.manifest) for index in (0, 1)]
-    assert merged == [(), (0,)]
-    if not is_leaver:
-        restart_first_host(simulation)
-    blocks = simulation.monitor.chain.values()
-    assert any((omitted_epoch, 0) in iterate_credited_updates(block.state) for block in blocks)
+def test_crashed_node_proves_a_last_task_that_its_block_omitted(period_epochs):
+    simulation, omitted_epoch = start_mesh({"group_count": 1, "era_epochs": 32}, node_count=5), 14
+    for exchange in (host.process.core.exchange for host in simulation.hosts):
+        exchange.submit_update = lambda epoch, *arguments, submit=exchange.submit_update: (
+            epoch != omitted_epoch and submit(epoch, *arguments)
+        )
+    assert simulation.run_until(lambda: omitted_epoch in simulation.hosts[0].process.core.membership.results)
+    simulation.stop_process(simulation.hosts[0])
+    assert simulation.run_to_epoch(48)
+    restart_first_host(simulation)
+    chain = simulation.monitor.chain
+    assert not list_merged_groups(chain[omitted_epoch].entry.manifest)
+    assert any((omitted_epoch, 0) in iterate_credited_updates(block.state) for block in chain.values())
+
+
+def test_deregistered_leaver_rations_the_proofs_that_no_block_takes(monkeypatch):
+    simulation = start_mesh({"group_count": 1, "era_epochs": 4}, node_count=5)
+    select_body, leaver, pushes = Membership.select_body, simulation.hosts[0], []
+    monkeypatch.setattr(
+        Membership,
+        "select_body",
+        lambda *arguments: tuple(item for item in select_body(*arguments) if not isinstance(item, LateProof)),
+    )
+    (membership := leaver.process.core.membership).send_claims = lambda: None
+    assert simulation.run_to_epoch(28)
+    simulation.request_leave(leaver)
+    assert simulation.run_until(lambda: 0 not in simulation.monitor.latest_state.registry)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 8)
+    with monkeypatch.context() as patch:
+        patch.setattr(membership, "_send_message", lambda receivers, message: pushes.append(message))
+        assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 16)
+    assert 0 < len(pushes) <= 8
+    monkeypatch.undo()
+    assert simulation.run_until(lambda: not leaver.is_running)
+    assert_merged_tasks_are_credited(simulation, [leaver], simulation.monitor.latest_state.epoch)
 
 
 def test_leaver_of_three_nodes_gets_all_credit(period_epochs):

@@ -23,6 +23,9 @@ from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS, find_change_start
 CURRENT_RUN = b""  # The `run_prefix` of a row until its run has ended.
 VISIT_INTERVAL_EPOCHS = 16  # Each block visits this share of the rows.
 MAX_PRESENT_VISIT_COUNT = 4  # Tasks expire once so many visits have found their owner present, as a copier is.
+# A proof of tasks that the next visit would expire shows that more may wait for room, so it delays all expiry.
+# A default block, which has room for none, does too. One of them in every second block sustains the delay.
+EXPIRY_DELAY_STEP_EPOCHS, MAX_EXPIRY_DELAY_EPOCHS = 2, 2 * VISIT_INTERVAL_EPOCHS
 
 _COMMITMENT = struct.Struct(f"<B{KEY_COMMITMENT_BYTES}s")  # The epoch minus `first_epoch`, and the commitment's prefix.
 _OWNER = struct.Struct(f"<{KEY_HASH_BYTES}sQ")  # Bit i of the mask stands for `first_epoch + i`.
@@ -171,21 +174,27 @@ def _prune_commitments(row: OpenTasks) -> OpenTasks:
     return replace(row, commitments=_pack_table(_COMMITMENT, kept))
 
 
-def _count_visit(row: OpenTasks, is_present: Callable[[bytes], bool]) -> OpenTasks:
+def delay_expiry(state: ChainState) -> ChainState:
+    delay_epochs = min(MAX_EXPIRY_DELAY_EPOCHS, state.expiry_delay_epochs + EXPIRY_DELAY_STEP_EPOCHS)
+    return replace(state, expiry_delay_epochs=delay_epochs)
+
+
+def _count_visit(row: OpenTasks, is_present: Callable[[bytes], bool], max_count: int) -> OpenTasks:
     if not (key_hashes := list(filter(is_present, _unpack_table(_OWNER, row.owners)))):
         return row
     counts = _unpack_table(_VISIT_COUNT, row.visit_counts)
-    counts |= {key_hash: counts.get(key_hash, 0) + 1 for key_hash in key_hashes}
+    counts |= {key_hash: min(max_count, counts.get(key_hash, 0) + 1) for key_hash in key_hashes}
     expired = {key_hash: 0 for key_hash in key_hashes if counts[key_hash] >= MAX_PRESENT_VISIT_COUNT}
     return _update_owners(replace(row, visit_counts=_pack_table(_VISIT_COUNT, counts)), expired)
 
 
-def visit_rows(state: ChainState) -> ChainState:
+def visit_rows(state: ChainState, has_leader: bool) -> ChainState:
     """Expire the tasks of present owners, and the commitments that neither an owner nor a period needs.
 
     Inherited tasks never expire: all members have some, and they take turns with their proofs.
     """
     registry = set(state.registry)
+    delay_epochs = (state if has_leader else delay_expiry(state)).expiry_delay_epochs
     first_open_epochs = {period.group: period.first_epoch for period in reversed(state.credit_periods)}
 
     def is_present(key_hash: bytes) -> bool:
@@ -195,11 +204,12 @@ def visit_rows(state: ChainState) -> ChainState:
     def visit_row(row: OpenTasks) -> OpenTasks:
         if row.run_prefix != CURRENT_RUN or (state.epoch + row.group) % VISIT_INTERVAL_EPOCHS:
             return row
-        row = _count_visit(row, is_present)
+        row = _count_visit(row, is_present, MAX_PRESENT_VISIT_COUNT - bool(delay_epochs))
         is_open = _get_provable_epochs(row).stop > first_open_epochs.get(row.group, state.epoch)
         return row if is_open else _prune_commitments(row)
 
-    return replace(state, open_tasks=tuple(row for row in map(visit_row, state.open_tasks) if row.commitments))
+    rows = tuple(row for row in map(visit_row, state.open_tasks) if row.commitments)
+    return replace(state, open_tasks=rows, expiry_delay_epochs=max(0, delay_epochs - 1))
 
 
 def void_tasks_of_offenders(parent: ChainState, state: ChainState) -> ChainState:

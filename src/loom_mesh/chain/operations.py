@@ -12,6 +12,7 @@ from loom_mesh.chain.absence import WITNESS_COUNT
 from loom_mesh.chain.audit_cases import JURY_SIZE, is_refuted_by_alarm, list_false_accusers, record_verdict
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.credit import apply_receipt, find_period, split_commitments
+from loom_mesh.chain.evidence import verify_false_result
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.open_credit import add_period_commitments
 from loom_mesh.chain.pace import append_declaration
@@ -219,17 +220,9 @@ class StateEditor:
         )
 
     def _apply_false_result(self, evidence: FalseResult) -> bool:
-        topic = evidence.attestation.topic
-        assignment = self._state.find_assignment(topic.epoch)
         return (
-            assignment is not None
-            and topic.index == 0
-            and self._registry.can_ban(evidence.node_id, "false_result")
-            and evidence.digest != evidence.attestation.digest
-            and self._verifier.verify_vote(
-                [evidence.node_id], topic, evidence.digest + assignment.task_id, evidence.signature
-            )
-            and self._verifier.verify_attestation(assignment, evidence.attestation)
+            self._registry.can_ban(evidence.node_id, "false_result")
+            and verify_false_result(self._verifier, self._state, evidence)
             and self._registry.ban_nodes([evidence.node_id], "false_result")
         )
 

@@ -13,7 +13,9 @@ from loom_mesh.chain.credit import list_creditable_epochs
 from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
+    MAX_PRESENT_VISIT_COUNT,
     add_commitments,
+    delay_expiry,
     get_visit_count,
     get_window,
     has_commitment,
@@ -79,6 +81,11 @@ def count_visits(state: ChainState, proof: LateProof) -> int:
     return max((get_visit_count(row, key_hash) for row in covered), default=0)
 
 
+def is_proof_expiring(state: ChainState, proof: LateProof) -> bool:
+    """Return whether the next visit can expire the tasks that `proof` covers."""
+    return count_visits(state, proof) >= MAX_PRESENT_VISIT_COUNT - 1
+
+
 def _credit_period(state: ChainState, period: CreditPeriod, proof: LateProof, first_epoch: int) -> CreditPeriod:
     for index, node_id in enumerate(period.members):
         if state.get_key_hash(node_id) == proof.key_hash:
@@ -109,4 +116,6 @@ def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState
     results = (_apply_to_row(state, proof, row) for row in state.open_tasks if opens_commitment(proof, row))
     result = next((item for item in results if item[1]), None)
     message = build_late_proof_message(proof.key_hash)
-    return result if result and verify_update_signature(proof.key, message, proof.signature) else None
+    if not (result and verify_update_signature(proof.key, message, proof.signature)):
+        return None
+    return (delay_expiry(result[0]), result[1]) if is_proof_expiring(state, proof) else result

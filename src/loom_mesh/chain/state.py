@@ -155,6 +155,9 @@ class ChainState(Record, frozen=True, dict=True):
     tree_seeds: tuple[bytes, ...] = ()  # See `chain.tree_keys`.
     next_era: Era | None = None  # Announced in advance. Large changes of the registry can still replace it.
     uncounted_leaders: tuple[int, ...] = ()  # Of the latest blocks since those of `attendance_leaders`.
+    past_task_ids: tuple[bytes, ...] = ()  # Of the epochs before `recent`, the latest first; see `chain.evidence`.
+    past_eras: tuple[Era, ...] = ()  # Of those epochs, the latest first.
+    expiry_delay_epochs: int = 0  # No open task expires while it is positive; see `chain.open_credit`.
 
     @property
     def trained_epoch_count(self) -> int:

@@ -19,6 +19,7 @@ from loom_mesh.chain.candidates import advance_candidates
 from loom_mesh.chain.checkpoints import compute_weights_root
 from loom_mesh.chain.credit import advance_periods, is_expired, is_settled
 from loom_mesh.chain.epoch_records import MergedEpoch, Roster
+from loom_mesh.chain.evidence import retain_past_task
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.node_ids import NodeIds
 from loom_mesh.chain.open_credit import (
@@ -209,7 +210,7 @@ class ChainRules:
         state = add_commitments(
             state, merged.assignment, {group: item for group, item in enumerate(commitments) if item}
         )
-        state = visit_rows(indexed := state.inherit_caches(parent))
+        state = retain_past_task(visit_rows(indexed := state.inherit_caches(parent), has_leader(block.view)))
         row_counts = list_trained_row_counts(config.model, config.training, merged.assignment.settings, block.epoch)
         sequence_count = sum(map(row_counts.__getitem__, merged_groups))
         has_ended = has_training_ended(state)

@@ -222,7 +222,7 @@ class OperationGossip:
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
         spread += self._list_named_operations()  # Their block may have failed.
-        spread = [operation for operation in spread if not is_expired_evidence(operation, epoch)]
+        spread = [operation for operation in spread if not is_expired_evidence(state, operation, epoch)]
         inline_bytes = MAX_INLINE_HOPS * timing.hop_seconds * timing.uplink_bytes_per_second
         inline_bytes += must_inline * len(state.registry) / 8  # For the bitmap of an attendance.
         return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)

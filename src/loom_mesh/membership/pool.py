@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, can_count_misses, find_cancelled_misses
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
 from loom_mesh.chain.credit import add_tally, count_listed_updates, count_period_epochs, find_period
+from loom_mesh.chain.evidence import count_evidence_epochs
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     Absence,
@@ -33,7 +34,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.registry import count_valid_epochs, list_leaving_nodes, verify_departure
 from loom_mesh.chain.result_proofs import count_visits
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import FailureCounter
 
@@ -43,6 +44,7 @@ RETAINED_EPOCH_COUNT = 2  # An operation is dropped once more blocks have follow
 MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede receipts and joins.
 # So many proofs of expiring credit precede receipts and joins. They take at most about a fifth of a body.
 MIN_URGENT_PROOF_COUNT, NODES_PER_URGENT_PROOF = 2, 1000
+NODES_PER_URGENT_JOIN = 1300  # One join per so many nodes, and at least one, precedes receipts: a quarter of a body.
 MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
 MIN_RECEIPT_MEMBER_COUNT = 2  # A further receipt of a period waits unless it adds as many updates as these compute.
 ARRAY_HEADER_BYTES = 5
@@ -78,9 +80,12 @@ def is_expiring(state: ChainState, operation: Operation) -> bool:
     return operation.epoch + count_valid_epochs(state, operation) < state.epoch + MIN_REMAINING_EPOCHS
 
 
-def is_expired_evidence(operation: Operation, block_epoch: int) -> bool:
+def is_expired_evidence(state: ChainState, operation: Operation, block_epoch: int) -> bool:
     """A leader selects a body from a state that is several blocks older, in which such evidence still applies."""
-    return isinstance(operation, FalseResult) and operation.attestation.topic.epoch + RECENT_EPOCH_COUNT < block_epoch
+    return (
+        isinstance(operation, FalseResult)
+        and operation.attestation.topic.epoch + count_evidence_epochs(state) < block_epoch
+    )
 
 
 def is_worth_clearing(state: ChainState, editor: StateEditor, attendance: Attendance) -> bool:
@@ -179,6 +184,13 @@ def _select_urgent_proofs(state: ChainState, operations: Iterable[Operation]) ->
     return [proof for _, _, proof in heapq.nlargest(max_count, best.values(), key=lambda item: item[0])]
 
 
+def _select_urgent_joins(state: ChainState, operations: Iterable[Operation]) -> list[Join]:
+    """Return the oldest that no block has applied, one of each key."""
+    joins = {item.identity.public_key: item for item in operations if isinstance(item, Join)}
+    pending = (join for public_key, join in joins.items() if not state.has_public_key(public_key))
+    return heapq.nsmallest(max(1, len(state.registry) // NODES_PER_URGENT_JOIN), pending, key=lambda join: join.epoch)
+
+
 def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> list[AnyOperation]:
     """The fullest version of each subject precedes all further versions, and redundant presences come last."""
     version_counts = Counter[object]()
@@ -188,7 +200,7 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
         {item.node_id for item in operations if isinstance(item, Presence)} & state.missed_heartbeats.keys(),
         key=state.missed_heartbeats.__getitem__,
     )
-    urgent_proofs = _select_urgent_proofs(state, operations)
+    urgent = {*_select_urgent_proofs(state, operations), *_select_urgent_joins(state, operations)}
     for operation in sorted(operations, key=measure_coverage, reverse=True):
         version_counts[subject := get_subject(operation)] += 1 + _is_minor_receipt(state, operation)
         if isinstance(operation, Attendance) and not can_count_misses(state, operation):
@@ -196,7 +208,7 @@ def sort_by_priority(state: ChainState, operations: Sequence[AnyOperation]) -> l
         kind_rank, order = _KIND_RANKS.get(type(operation), _DEFAULT_RANK), _get_order(state, operation)
         if isinstance(operation, Presence) and operation.node_id in endangered:
             kind_rank = _KIND_RANKS[Departure]
-        elif operation in urgent_proofs:
+        elif isinstance(operation, Join | LateProof) and operation in urgent:
             kind_rank = _KIND_RANKS[Receipt]  # Its negative `order` precedes that of every receipt.
         ranks[operation] = is_redundant_presence(state, operation), version_counts[subject], kind_rank, order
     return sorted(ranks, key=ranks.__getitem__)

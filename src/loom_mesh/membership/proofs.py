@@ -11,7 +11,6 @@ from loom_mesh.chain.credit import (
 )
 from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
-    MAX_PRESENT_VISIT_COUNT,
     count_registered_owners,
     get_window,
     iterate_owned_tasks,
@@ -20,7 +19,7 @@ from loom_mesh.chain.open_credit import (
 )
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
-from loom_mesh.chain.result_proofs import build_late_proof_message, count_visits, opens_commitment
+from loom_mesh.chain.result_proofs import build_late_proof_message, is_proof_expiring, opens_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.membership.claims import TaskResult, list_collectors
@@ -29,6 +28,9 @@ from loom_mesh.overlay.local_state import LocalState
 MAX_MIGRATED_ROW_COUNT = 256  # The open periods of 64 groups span fewer rows.
 # Between the slots of a prover, and between the proofs of a node that trains behind. Open credit outlasts two.
 PROOF_INTERVAL_EPOCHS = 24
+# A node without broadcast edges sends its proofs to public nodes, whose inbound bytes no quota bounds.
+MAX_DIRECT_PROOF_COUNT = 2  # That await a block. The tasks of a leaver usually lie in two rows at most.
+MAX_DIRECT_RETRY_EPOCHS = 8
 
 ResultsByRun = Mapping[bytes, Mapping[int, TaskResult]]  # By run id and epoch.
 
@@ -39,6 +41,13 @@ class ProofSchedule:
     def __init__(self, public_key: bytes) -> None:
         self._offset = int.from_bytes(hash_public_key(public_key))
         self._latest_slot: int | None = None
+        self._retry_epochs: dict[LateProof, int] = {}
+
+    def record_direct_send(self, proof: LateProof) -> int:
+        """Return the epochs until the next repetition of `proof`. They double with each one."""
+        epoch_count = self._retry_epochs.get(proof, 1)
+        self._retry_epochs[proof] = min(MAX_DIRECT_RETRY_EPOCHS, 2 * epoch_count)
+        return epoch_count
 
     def try_take_slot(self, epoch: int) -> bool:
         """Return whether a slot has begun since the previous call."""
@@ -49,7 +58,7 @@ class ProofSchedule:
         """Return those that need no draw: all in a slot, and otherwise those whose tasks the next visit expires."""
         if self.try_take_slot(state.epoch):
             return proofs
-        return [proof for proof in proofs if count_visits(state, proof) >= MAX_PRESENT_VISIT_COUNT - 1]
+        return [proof for proof in proofs if is_proof_expiring(state, proof)]
 
 
 def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:

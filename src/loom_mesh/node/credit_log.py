@@ -30,7 +30,9 @@ class CreditLog:
     def record_result(self, epoch: int, commitment: Commitment | None) -> None:
         self._results[epoch] = commitment
         if self._open_reasons.get(epoch) == _NO_TASK_REASON:
-            self._open_reasons[epoch] = _NO_RECEIPT_REASON
+            self._open_reasons[epoch] = self._explain_result(epoch)
+            if epoch in self.refusals:
+                self.refusals[epoch] = self._open_reasons[epoch]
 
     def limit_earlier_tasks(self, epoch: int) -> None:
         """No earlier process with this key has finalized a block after `epoch`."""
@@ -94,12 +96,18 @@ class CreditLog:
         assignment = merged.assignment
         if node_id in state.banned:
             return "this node is banned"
-        if node_id not in assignment.registry or (group := assignment.find_group(node_id)) is None:
+        if node_id not in assignment.registry or assignment.find_group(node_id) is None:
             return "this node was not registered: it had not joined yet, had left, or was evicted for absence"
-        if assignment.epoch not in self._results:
-            return _NO_TASK_REASON
-        if merged.commitments[group] is None:
+        return self._explain_result(assignment.epoch) if assignment.epoch in self._results else _NO_TASK_REASON
+
+    def _explain_result(self, epoch: int) -> str:
+        """A block can merge an update without its commitment, so only a credit period shows that it was merged."""
+        state, node_id = self._previous
+        merged = state.find_merged_epoch(epoch)
+        if merged is None or node_id is None or (group := merged.assignment.find_group(node_id)) is None:
+            return _NO_RECEIPT_REASON
+        if get_credit_status(state, epoch, node_id) is None:
             return f"the update of group {group} was not merged, nor was a later one that builds on it"
-        if self._results[assignment.epoch] not in (None, merged.commitments[group]):
+        if (commitment := merged.commitments[group]) and self._results[epoch] not in (None, commitment):
             return "this node's result differs from its group's; check the hardware with `loom doctor`"
         return _NO_RECEIPT_REASON
