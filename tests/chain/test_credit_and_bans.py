@@ -144,8 +144,8 @@ def test_receipt_for_several_late_members_precedes_joins_but_one_for_a_single_me
     periods = chain.append_block().credit_periods[:2]
     state = chain.append_block(*(create_receipt(chain, period, 0b1) for period in periods))
     single, several = (create_receipt(chain, *item) for item in zip(periods, (0b11, 0b111), strict=True))
-    join = chain.create_join("newcomer")
-    assert sort_by_priority(state, [single, join, several]) == [several, join, single]
+    urgent_join, join = map(chain.create_join, ("first", "second"))
+    assert sort_by_priority(state, [single, urgent_join, join, several]) == [urgent_join, several, join, single]
 
 
 def test_omitted_update_earns_credit_once_a_later_one_is_merged(chain):

@@ -43,6 +43,8 @@ RESET_FIELDS = {
     },
     "roles are drawn again": {"assignments", "next_era", "next_leader", "omitting_leaders", "merger_miss_counts"},
     "they name epochs that only the old run stores": {"recent", "audits", "restore_points", "proved_tasks"},
+    "evidence is valid only in its run": {"past_task_ids", "past_eras"},
+    "inherited tasks never expire": {"expiry_delay_epochs"},
     "running nodes declare them again": {"pace_declarations", "task_feedback"},
 }
 
