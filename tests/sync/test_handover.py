@@ -258,6 +258,41 @@ def test_segment_is_not_deleted_while_its_replicas_lack_one_of_its_epochs(monkey
     assert list_invariants(simulation) == ([] if needs_reports else ["custody"])
 
 
+def start_pruning_mesh(monkeypatch):
+    """Hosts 0 to 5 are the replicas of the first segment, and hosts 7 and 0 to 4 those of the second."""
+    monkeypatch.setattr(layout, "RETAINED_DELTA_SNAPSHOTS", 0.004)
+    simulation = start_mesh(16, node_count=8)
+    script_replicas(monkeypatch, simulation, 6, 8)
+    return simulation
+
+
+def test_slice_that_a_retained_epoch_shares_is_not_deleted(monkeypatch):
+    simulation = start_pruning_mesh(monkeypatch)
+    monkeypatch.setattr(history_scan, "find_missing_data", lambda *arguments: None)
+    assert simulation.run_to_epoch(20)
+    host, chain = simulation.hosts[7], simulation.monitor.chain
+    shared = list_part_digests(chain[10].entry.manifest)[:1]
+    monkeypatch.setattr(
+        custody, "list_part_digests", lambda item: list_part_digests(item) + shared * (item == chain[20].entry.manifest)
+    )
+    assert simulation.run_until(lambda: not has_delta(simulation, host, 11))
+    assert shared[0] in host.disk.blobs
+
+
+def test_proof_of_a_replica_that_has_since_lost_its_store_permits_no_deletion(monkeypatch):
+    simulation = start_pruning_mesh(monkeypatch)
+    monkeypatch.setattr(history_scan, "find_missing_data", lambda *arguments: None)
+    host = simulation.hosts[7]
+    check = host.process.core.services.sync._custody
+    assert simulation.run_until(lambda: len(check._provers & check._reporters) == 2)
+    check._delay_ticks = 24  # In a large mesh, a check takes about a hundred epochs.
+    for replica in simulation.hosts[:6]:
+        if replica.settings.key.transport_key in check._provers:
+            simulation.restart_process(replica, "empty")
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 32)
+    assert not list_event_epochs(simulation, host, "pruned")
+
+
 def test_message_holds_the_earliest_ranges_and_no_epoch_beyond_the_ledger():
     epochs = EpochSet(entries=0b1110011, deltas=sum(1 << epoch for epoch in range(1, 100, 2)))
     report = CustodyReport(False, *epochs.encode_ranges())
