@@ -172,7 +172,7 @@ class StoredChain:
         message = build_vote_message(self.genesis.run_id, get_period_topic(period), key + commitments)
         votes = [self.keys[node_id].sign_message(message) for node_id in period.members]
         attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
-        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", key, attestation, commitments)
+        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", key + commitments, attestation)
         return replace(receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt)))
 
     def _certify_block(self, manifest, weights_root, body):

@@ -33,7 +33,7 @@ def create_receipt(chain, period, member_mask, missing_signer_count=0, secret=by
     hashes = {epoch: chain.get_change_hash(epoch, period.group) for epoch in period.epochs}
     commitments, tally = create_missing_commitments(period, hashes), Tally(encode_mask(member_mask))
     certificate = chain.create_certificate(get_period_topic(period), key + commitments, period.attesters, signers)
-    receipt = Receipt(period.last_epoch, period.group, tally, b"", key, certificate.aggregate, commitments)
+    receipt = Receipt(period.last_epoch, period.group, tally, b"", key + commitments, certificate.aggregate)
     return replace(receipt, signature=sign_with_update(secret, build_receipt_message(chain.genesis.run_id, receipt)))
 
 

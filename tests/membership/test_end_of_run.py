@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.membership.test_late_credit import count_tasks, read_credit, start_simulation
+from tests.membership.test_late_credit import read_credit, start_simulation
+from tests.sync.test_long_chain import list_event_epochs
 
 FINAL_EPOCH = 10
 
@@ -25,7 +26,7 @@ def test_stopped_member_does_not_delay_the_end():
 def test_last_task_of_a_slow_member_earns_credit_even_after_the_end(slowdown):
     simulation = start_simulation(FINAL_EPOCH, training_seconds=5)
     observer, slow = simulation.hosts[0], simulation.hosts[-1]
-    assert simulation.run_until(lambda: count_tasks(simulation, slow) == FINAL_EPOCH - 2)
+    assert simulation.run_until(lambda: FINAL_EPOCH - 1 in list_event_epochs(simulation, slow, "task_started"))
     slow.job_duration_factor = slowdown
     assert finish_run(simulation, simulation.hosts) <= 4
     assert simulation.run_until(lambda: read_credit(observer, slow) == FINAL_EPOCH, 1200)

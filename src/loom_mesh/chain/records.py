@@ -203,10 +203,10 @@ class Receipt(Record, frozen=True, tag=3):
     group: Index
     tally: Tally
     signature: Ed25519Signature  # Under the period's key.
-    key: OptionalDigest = b""  # Only the first receipt of a period needs the key and its attestation.
+    # Only the first receipt of a period needs the key and its attestation. The commitments of the period's
+    # `uncommitted_epochs` follow the key, since a field of their own would lengthen every receipt.
+    key: Annotated[bytes, Meta(max_length=32 + MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
     attestation: Aggregate | None = None
-    # The attestation covers these too: the key commitments of the period's `uncommitted_mask`, concatenated.
-    commitments: Annotated[bytes, Meta(max_length=MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
 
 
 class OpenTasks(Record, frozen=True):

@@ -221,7 +221,7 @@ def _build_receipt(
         return None
     fields = period.last_epoch, period.group, create_tally(period, masks)
     signature = sign_with_update(secret, build_receipt_message(local.run_id, Receipt(*fields, b"")))
-    return Receipt(*fields, signature, key if attestation else b"", attestation, commitments)
+    return Receipt(*fields, signature, key + commitments if attestation else b"", attestation)
 
 
 def _aggregate_votes(
