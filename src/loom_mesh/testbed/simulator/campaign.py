@@ -8,7 +8,7 @@ import statistics
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from loom_mesh.node.vote_store import LOG_KEY
 from loom_mesh.storage.archive import Archive
 from loom_mesh.testbed.simulator.diagnostics import format_node_states, format_trace
 from loom_mesh.testbed.simulator.ordinary_events import OrdinaryEventSimulation, draw_ordinary_scenario
+from loom_mesh.testbed.simulator.quorum_faults import QuorumFaultSimulation, draw_quorum_scenario
 from loom_mesh.testbed.simulator.random_scenarios import HEALING_SECONDS, SCENARIO_FAMILIES
 from loom_mesh.testbed.simulator.records import Violation
 from loom_mesh.testbed.simulator.shards import GC_THRESHOLDS
@@ -26,7 +27,12 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 EPOCHS_AFTER_HEALING = 13  # The last ten count for the progress verdict.
 SNAPSHOT_TIMEOUT_FACTOR = 8  # Within the cap, a full-size snapshot takes over 40 epochs.
 MIN_SCENARIO_EPOCHS = 32  # In fewer, single empty blocks would decide the progress verdict.
-ORDINARY_FAMILY = "ordinary"  # Its events depend on the chain, so they are drawn during the run.
+ORDINARY_FAMILY, BARE_QUORUM_FAMILY = "ordinary", "bare_quorum"
+# Their events depend on the chain, so they are drawn during the run.
+EVENT_FAMILIES: dict[str, Callable[[int], OrdinaryEventSimulation | QuorumFaultSimulation]] = {
+    ORDINARY_FAMILY: lambda seed: OrdinaryEventSimulation(draw_ordinary_scenario(seed)),
+    BARE_QUORUM_FAMILY: lambda seed: QuorumFaultSimulation(draw_quorum_scenario(seed)),
+}
 
 
 class SeedResult(NamedTuple):
@@ -89,9 +95,11 @@ class BoundedFaultSimulation(Simulation):
         return healing_time
 
 
-def create_simulation(family: str, seed: int) -> BoundedFaultSimulation | OrdinaryEventSimulation:
-    if family == ORDINARY_FAMILY:
-        return OrdinaryEventSimulation(draw_ordinary_scenario(seed))
+def create_simulation(
+    family: str, seed: int
+) -> BoundedFaultSimulation | OrdinaryEventSimulation | QuorumFaultSimulation:
+    if family in EVENT_FAMILIES:
+        return EVENT_FAMILIES[family](seed)
     return BoundedFaultSimulation(SCENARIO_FAMILIES[family](seed))
 
 
@@ -107,14 +115,14 @@ def run_seed(family: str, seed: int, trace_pattern: str | None = None) -> SeedRe
     charged_bytes = records.worst_window.window.charged_bytes if records.worst_window else 0.0
     epoch, failures = simulation.monitor.latest_state.epoch, simulation.monitor.judge_progress().failures
     violations = records.violations
-    if family == ORDINARY_FAMILY:  # It has its own progress verdict, and availability outranks the cap in its pauses.
+    if family in EVENT_FAMILIES:  # Each has its own progress verdict, and availability outranks the cap in its pauses.
         violations, failures = [item for item in violations if item.invariant != "traffic"], []
     return SeedResult(seed, epoch, resume_seconds, charged_bytes, violations, failures)
 
 
 def main(arguments: Sequence[str] | None = None) -> int:
     parser = argparse.ArgumentParser(prog="python -m loom_mesh.testbed.simulator.campaign", description=__doc__)
-    parser.add_argument("family", choices=[*SCENARIO_FAMILIES, ORDINARY_FAMILY])
+    parser.add_argument("family", choices=[*SCENARIO_FAMILIES, *EVENT_FAMILIES])
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--process-count", type=int, help="default: one per core")
