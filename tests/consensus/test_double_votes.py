@@ -18,16 +18,16 @@ from loom_mesh.testbed.simulator.simulation import Simulation
 def test_double_vote_bans_its_signer(kind, delay_seconds, monkeypatch):
     send_contribution = Aggregation._send_contribution
 
-    def send_two_votes(aggregation, vote, aggregators):
+    def send_two_votes(aggregation, vote, *arguments):
         if (aggregation._local.node_id, vote.topic.kind, vote.level) == (6, kind, 0):
             aggregate = Aggregate(b"\1", aggregation._local.sign_vote(vote.topic, bytes(32)))
             other_vote = replace(vote, digest=bytes(32), aggregate=aggregate)
-            send_other_vote = functools.partial(send_contribution, aggregation, other_vote, aggregators)
+            send_other_vote = functools.partial(send_contribution, aggregation, other_vote, *arguments)
             if delay_seconds:
                 aggregation._outbox.call_later(delay_seconds, send_other_vote)
             else:
                 send_other_vote()
-        send_contribution(aggregation, vote, aggregators)
+        send_contribution(aggregation, vote, *arguments)
 
     monkeypatch.setattr(Aggregation, "_send_contribution", send_two_votes)
     simulation = Simulation(create_small_config(node_count=7))

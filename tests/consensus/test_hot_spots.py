@@ -11,6 +11,7 @@ from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.network.address_book import AddressBook
 from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import ViewStatus
 from loom_mesh.overlay.progress import Progress
 from loom_mesh.testbed.simulator.modelled_crypto import LinearScheme
 
@@ -36,16 +37,16 @@ def test_many_public_nodes_must_stay_silent_for_longer_before_a_substitute_serve
     local, substitutes = create_local_state(public_count), SubstituteRelays(lambda: [b"contact"], lambda _: math.inf)
     for _ in range(expected_stall_count):
         assert substitutes.relays == []
-        substitutes.handle_stall(local)
+        substitutes.handle_stall(local, has_timed_out=False)
     assert substitutes.relays == [900]
 
 
 def test_stalls_select_no_substitute_while_one_of_many_public_nodes_answers():
     local, substitutes = create_local_state(800), SubstituteRelays(lambda: [b"contact"], lambda _: math.inf)
     for _ in range(20):
-        substitutes.handle_stall(local)
+        substitutes.handle_stall(local, has_timed_out=False)
         assert substitutes.relays == []
-        substitutes.record_message(local, 7, is_vote=False)
+        substitutes.record_message(local, 7, ViewStatus(4, 0, -1, -1))
 
 
 @pytest.mark.parametrize(("progress_state", "silent_seconds"), [(Progress.OVERDUE, math.inf), (Progress.PAUSED, 60)])
@@ -53,14 +54,14 @@ def test_node_of_a_vote_tree_selects_no_substitute_before_a_pause_or_after_a_dat
     local = create_local_state(30, progress_state)
     substitutes = SubstituteRelays(lambda: [b"contact"], lambda _: silent_seconds)
     for _ in range(20):
-        substitutes.handle_stall(local)
+        substitutes.handle_stall(local, has_timed_out=False)
     assert substitutes.relays == []
 
 
 def test_next_epoch_drops_the_substitutes_once_a_public_node_has_sent_a_datagram():
     local, silent_seconds = create_local_state(30), [math.inf]
     substitutes = SubstituteRelays(lambda: [b"contact"], lambda _: silent_seconds[-1])
-    substitutes.handle_stall(local)
+    substitutes.handle_stall(local, has_timed_out=False)
     substitutes.open_epoch(local)
     assert substitutes.relays == [900]
     silent_seconds.append(5)

@@ -2,6 +2,8 @@
 
 import pytest
 
+from loom_mesh.chain.records import Kind
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -37,3 +39,76 @@ def test_restart_of_the_only_aggregator_during_a_pause_does_not_prolong_it(seed)
     simulation.advance_time(2 * epoch_seconds)
     simulation.network.remove_fault(partition)
     assert wait_for_block(simulation, 2 * MAX_DELAY_EPOCHS * epoch_seconds)
+
+
+def get_lock_view(host):
+    return instance.log.lock_view if (instance := host.process.core.consensus.instance) else -1
+
+
+@pytest.mark.parametrize("outage_epochs", [20, 150, 400])
+def test_node_that_could_only_send_gets_the_lock_that_it_has_missed(monkeypatch, outage_epochs):
+    simulation, (aggregator, voter, isolated, stopped), epoch_seconds = start_mesh(symmetric_nat_fraction=1)
+    simulation.stop_process(stopped)
+    outage, faults = Fault(0, "drop_outbound", (aggregator.index, voter.index)), []
+    accept_certificate = Consensus._accept_certificate
+
+    def start_outage(consensus, certificate, sender=None):
+        if certificate.topic.kind == Kind.PREPARE and sender is None and not faults:
+            faults.append(outage)
+            simulation.network.add_fault(outage)
+        accept_certificate(consensus, certificate, sender)
+
+    monkeypatch.setattr(Consensus, "_accept_certificate", start_outage)
+    assert simulation.run_until(lambda: faults)
+    simulation.advance_time(outage_epochs * epoch_seconds)
+    assert get_lock_view(isolated) < 0 <= get_lock_view(aggregator)
+    simulation.network.remove_fault(outage)
+    assert wait_for_block(simulation, MAX_DELAY_EPOCHS * epoch_seconds)
+
+
+def measure_last_round(simulation, host):
+    """Return the seconds from the next timeout certificate at `host` to the one after it."""
+    times, instance = [], host.process.core.consensus.instance
+    for _ in range(2):
+        last_view = instance.log.last_view
+        assert simulation.run_until(lambda last_view=last_view: instance.log.last_view > last_view)
+        times.append(simulation.scheduler.now)
+    return times[1] - times[0]
+
+
+def test_rounds_that_keep_failing_stop_growing_and_an_outage_resets_them():
+    simulation, (aggregator, voter, full, stopped), epoch_seconds = start_mesh()
+    simulation.stop_process(stopped)
+    full.disk.is_full = True  # It still signs timeouts.
+    simulation.advance_time(2 * epoch_seconds)
+    round_seconds = [measure_last_round(simulation, aggregator) for _ in range(4)]
+    assert round_seconds[0] < round_seconds[-1] < 1.05 * round_seconds[-2] < 25 * epoch_seconds
+    simulation.network.add_fault(partition := Fault(0, "partition", (voter.index,)))
+    simulation.advance_time(2 * round_seconds[-1])
+    simulation.network.remove_fault(partition)
+    assert measure_last_round(simulation, aggregator) < round_seconds[0]
+
+
+def test_node_whose_disk_was_full_votes_for_the_default_block_without_a_further_round():
+    simulation, (aggregator, _, full, stopped), epoch_seconds = start_mesh()
+    simulation.stop_process(stopped)
+    full.disk.is_full = True
+    simulation.advance_time(2 * epoch_seconds)
+    for _ in range(2):
+        measure_last_round(simulation, aggregator)
+    simulation.advance_time(epoch_seconds / 2)
+    full.disk.is_full = False
+    assert wait_for_block(simulation, 3 * epoch_seconds)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mesh_continues_while_the_disk_of_its_only_public_node_is_full(seed):
+    simulation, (public, *_), epoch_seconds = start_mesh(node_count=5, seed=seed)
+    simulation.advance_time(seed * epoch_seconds / 3)
+    public.disk.is_full = True
+    for _ in range(30):
+        assert wait_for_block(simulation, 3 * MAX_DELAY_EPOCHS * epoch_seconds)
+    assert simulation.monitor.chain[simulation.monitor.latest_state.epoch].entry.manifest
+    public.disk.is_full = False
+    epoch = simulation.monitor.latest_state.epoch
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))

@@ -258,7 +258,7 @@ def test_epoch_that_waits_long_for_its_first_leader_keeps_the_cap(monkeypatch, r
     assert records.violations == []
 
 
-def test_node_that_lacks_a_proposal_requests_at_most_two_copies_at_once(monkeypatch, request):
+def test_node_that_lacks_a_proposal_requests_at_most_two_copies_at_once(monkeypatch):
     """With an inline body, each copy takes 1.6% of the cap among 4,000 nodes, and the margin is 5%."""
     simulation, handle_proposal = Simulation(create_small_config(node_count=10)), Consensus.handle_proposal
     drop_locks(monkeypatch, view_count=2)
@@ -287,7 +287,4 @@ def test_node_that_lacks_a_proposal_requests_at_most_two_copies_at_once(monkeypa
         payload = msgspec.msgpack.encode(peer.consensus.instance.create_status())
         receiver.handle_message(Peer(peer.local.key.transport_key), payload)
     assert simulation.run_to_epoch(8)
-    assert senders
-    reason = "P5: each ViewStatus is answered with the whole proposal, and no account reserves that reply"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert len(senders) <= 2
+    assert 0 < len(senders) <= 2

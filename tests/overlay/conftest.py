@@ -1,5 +1,6 @@
 """A mesh of bare overlay state machines on links with a constant delay."""
 
+import dataclasses
 import functools
 from types import SimpleNamespace
 
@@ -13,6 +14,19 @@ from loom_mesh.testbed.simulator.overlay_network import OverlayNetwork
 
 
 class StubbedNetwork(OverlayNetwork):
+    def is_refused(self, sender, receiver, message):
+        """Tests replace this to model the traffic budget."""
+        return False
+
+    def _send_message(self, sender, effect):
+        refused = [
+            node for node in effect.receivers if node != sender and self.is_refused(sender, node, effect.message)
+        ]
+        receivers = tuple(node for node in effect.receivers if node not in refused)
+        super()._send_message(sender, dataclasses.replace(effect, receivers=receivers))
+        for node in refused if effect.on_refused else ():
+            effect.on_refused(node)
+
     def create_local_state(self, node_id, **fields):
         timing = Timing(epoch_seconds=12, task_seconds=2, hop_seconds=0.3, uplink_bytes_per_second=2000)
         return SimpleNamespace(node_id=node_id, timing=timing, **fields)

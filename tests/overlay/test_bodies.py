@@ -22,7 +22,9 @@ class Line:
         self.network, self.nodes = create_network(node_count, self.deliver_message), []
         for node, outbox in enumerate(self.network.outboxes):
             local = self.network.create_local_state(
-                node, state=SimpleNamespace(epoch=0), plan=SimpleNamespace(body_bytes=BODY_BYTES)
+                node,
+                state=SimpleNamespace(epoch=0, get_assignment=lambda _: SimpleNamespace(registry=range(node_count))),
+                plan=SimpleNamespace(body_bytes=BODY_BYTES, uplink_bytes_per_second=2000),
             )
             sources = [source for source in (node - 1, node - 2) if source >= 0]
             neighbors = Neighbors([], sources[:1], sources, [node + 1], [node + 1, node + 2], [], 4)
@@ -106,3 +108,28 @@ def test_outline_that_repeats_an_id_is_rejected_before_its_body_is_encoded(creat
     monkeypatch.setattr(bodies, "hash_body", lambda body: hashed_counts.append(len(body)))
     line.send_outline(digest, (derive_operation_id(PRESENCES[0], digest),) * (BODY_BYTES // 8))
     assert not hashed_counts and not line.count_messages(BodyRequest) and line.nodes[1].find_body(digest) is None
+
+
+@pytest.mark.parametrize(("refused_type", "seconds"), [(BodyRequest, 100), (OperationPush, 4)])
+def test_refused_messages_use_up_no_attempt(create_line, refused_type, seconds):
+    line, body = create_line(2), PRESENCES[:3]
+    line.network.is_refused = lambda *copy: isinstance(copy[-1], refused_type) and line.network.scheduler.now < seconds
+    line.publish_body(body, PRESENCES)
+    assert line.nodes[1].find_body(hash_body(body)) == body
+
+
+def test_open_requests_ask_for_at_most_one_body(create_line):
+    line, body = create_line(4), PRESENCES[:3]
+    line.nodes[3].list_known_operations = tuple
+    outline = tuple(derive_operation_id(item, hash_body(body)) for item in body)
+    line.network.schedule_event(3, 0, line.nodes[3].add_outline, 1, 0, hash_body(body), outline, 0)
+    line.network.scheduler.advance_time(300)
+    assert line.count_messages(BodyRequest).total() == MAX_REQUEST_COUNT
+
+
+def test_outline_names_the_operations_that_exceed_its_inline_limit(create_line):
+    line, body = create_line(2), PRESENCES[:15]
+    line.publish_body(body, ())
+    outline = line.nodes[0].get_outline(hash_body(body))
+    assert 0 < bodies.count_inline_bytes(outline) < BODY_BYTES / 2
+    assert line.nodes[1].find_body(hash_body(body)) == body

@@ -59,9 +59,13 @@ class BroadcastMesh:
         key = SimpleNamespace(transport_secret=node_id.to_bytes(32))
         return self.network.create_local_state(
             node_id,
-            state=SimpleNamespace(epoch=self.epoch, assignments=self.assignments),
+            state=SimpleNamespace(
+                epoch=self.epoch,
+                assignments=self.assignments,
+                get_assignment=lambda _: SimpleNamespace(registry=self.profiles),
+            ),
             key=key,
-            plan=SimpleNamespace(body_bytes=1200, datagram_bytes=1280),
+            plan=SimpleNamespace(body_bytes=1200, datagram_bytes=1280, uplink_bytes_per_second=2000),
         )
 
     def deliver_message(self, sender, receiver, message):
@@ -243,3 +247,35 @@ def test_burst_of_repaired_operations_keeps_a_parent_that_delivers_most_and_repl
     for _ in range(15):
         broadcast.record_operation(backup, is_requested=True)
     assert broadcast.get_neighbors(Stream.OPERATIONS).parents == [backup]
+
+
+@pytest.mark.parametrize("refused_types", [(Certificate,), (Certificate, Announcement), (BroadcastRequest,)])
+def test_node_gets_a_message_after_the_budgets_have_refused_it_for_a_while(create_mesh, refused_types):
+    mesh = create_mesh(32)
+    leaf, end_time = max(range(32), key=mesh.tree.get_arrival_time), mesh.network.scheduler.now + 5
+    if BroadcastRequest in refused_types:
+        mesh.network.silent_nodes = set(mesh.broadcasts[leaf].get_neighbors().parents)
+
+    def is_refused(sender, receiver, message):
+        return (
+            leaf in (sender, receiver) and isinstance(message, refused_types) and mesh.network.scheduler.now < end_time
+        )
+
+    mesh.network.is_refused = is_refused
+    assert mesh.run_epoch(origin=min(set(range(32)) - {leaf} - mesh.network.silent_nodes)) == 32
+    assert sum(type(item) is Certificate for _, receiver, item in mesh.network.sent_messages if receiver == leaf) == 1
+
+
+def test_announcements_of_failed_views_do_not_use_up_the_limit_of_their_sender(create_mesh):
+    mesh = create_mesh(32)
+    leaf = max(range(32), key=mesh.tree.get_arrival_time)
+    source = mesh.broadcasts[leaf].sources[0]
+    for view in range(0, 6 * MAX_OPEN_ANNOUNCEMENTS, 3):
+        mesh.network.sent_messages.clear()
+        mesh.network.schedule_event(
+            leaf, 0, mesh.deliver_message, source, leaf, Announcement(Topic(Kind.PREPARE, 1, view))
+        )
+        timeout = Certificate(Topic(Kind.TIMEOUT, 1, view + 2), b"", Aggregate(b"\1", bytes(48)))
+        mesh.network.schedule_event(leaf, 10, mesh.deliver_message, source, leaf, timeout)
+        mesh.network.scheduler.advance_time(20)
+        assert (leaf, source, BroadcastRequest(Topic(Kind.PREPARE, 1, view))) in mesh.network.sent_messages

@@ -111,7 +111,10 @@ class TrafficSchedule:
         """Return the nodes that aggregate the votes of `role`. They are drawn without weights."""
         hubs = self._hubs
         first = role * len(hubs) // self._topology.role_count
-        return [hubs[(first + offset) % len(hubs)] for offset in range(min(COLLECTOR_COUNT, len(hubs)))]
+        collectors = [hubs[(first + offset) % len(hubs)] for offset in range(min(COLLECTOR_COUNT, len(hubs)))]
+        if len(hubs) == 1:  # It is never evicted, and can still introduce the others while it cannot follow the chain.
+            collectors += [node for node in self._nodes if node not in hubs and self._can_relay(node)][:1]
+        return collectors
 
     @property
     def usual_collector_count(self) -> int:

@@ -11,12 +11,14 @@ from loom_mesh.consensus.aggregator_choice import AggregatorChoice
 from loom_mesh.consensus.effects import ViewEntered
 from loom_mesh.consensus.proposals import ProposalTable
 from loom_mesh.consensus.voter import Voter
+from loom_mesh.network.backoff import Backoff
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timers import Timers
 
-TIMEOUT_GROWTH = 1.5  # Per failed round, of this epoch or a recent one.
-MAX_TIMEOUT_EXPONENT = 12
+TIMEOUT_BACKOFF = Backoff(max_exponent=12, growth=1.5)  # Per failed round, of this epoch or a recent one.
+# The growth ends at this factor, or later if a phase and the spread then last less than these seconds together.
+MAX_TIMEOUT_FACTOR, MAX_GROWN_SECONDS = 4, 10
 PREPARE_PHASES, MIN_VOTE_PHASES = 4.5, 1.5
 LEADER_SKEW_DELTAS = 1.5
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
@@ -74,7 +76,18 @@ class Pacemaker:
             self._timers.schedule("lock", seconds, handle_expiry)
 
     def get_timeout_factor(self) -> float:
-        return TIMEOUT_GROWTH ** min(self._timeout_exponent + self.view // VIEWS_PER_ROUND, MAX_TIMEOUT_EXPONENT)
+        exponent = self._timeout_exponent + self.view // VIEWS_PER_ROUND
+        return TIMEOUT_BACKOFF.compute_delay(1, exponent, self._compute_max_factor())
+
+    def _compute_max_factor(self) -> float:
+        timing = self.local.timing
+        seconds = timing.estimate_phase_seconds(len(self.local.state.registry)) + timing.spread_seconds
+        return max(MAX_TIMEOUT_FACTOR, MAX_GROWN_SECONDS / seconds)
+
+    def end_round(self, last_view: int) -> None:
+        """If even the longest timeouts would not have saved the round, an outage has ended, and the growth restarts."""
+        if self._outbox.time() > self.compute_stall_time(self._compute_max_factor()):
+            self._timeout_exponent = -((last_view + 1) // VIEWS_PER_ROUND)
 
     def compute_stall_time(self, factor: float = 1.0) -> float:
         """Return when the open view is overdue."""

@@ -8,16 +8,18 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import has_leader
 from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.network.messages import BlockTemplate, Proposal
+from loom_mesh.overlay.bodies import compute_max_inline_bytes, count_inline_bytes
 from loom_mesh.overlay.broadcast import get_signed_content
 from loom_mesh.overlay.effects import IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
 
 
 def verify_proposal(outbox: Outbox, local: LocalState, sender: int, proposal: Proposal | BlockTemplate) -> bool:
-    """Check the leader's signature for an epoch that `local.state` assigns."""
+    """Check the outline's size and the leader's signature, for an epoch that `local.state` assigns."""
     topic, digest = get_signed_content(proposal)
     leader = local.state.get_assignment(topic.epoch).get_leader(topic.index)
     is_valid = len(msgspec.msgpack.encode(proposal.outline)) <= local.plan.body_bytes
+    is_valid &= count_inline_bytes(proposal.outline) <= compute_max_inline_bytes(local, topic.epoch)
     is_valid = is_valid and local.verifier.verify_vote([leader], topic, digest, proposal.signature)
     if not is_valid:
         outbox.emit(IgnoreSender(sender))

@@ -55,7 +55,7 @@ from loom_mesh.membership.routine_rate import RoutineRate, compute_routine_weigh
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
-from loom_mesh.overlay.bodies import derive_operation_id, hash_encoded_operation
+from loom_mesh.overlay.bodies import compute_inline_bytes, derive_operation_id, hash_encoded_operation
 from loom_mesh.overlay.broadcast import REQUEST_DELAY_HOPS, Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -73,7 +73,6 @@ ANNOUNCEMENT_DELAY_EPOCHS = 0.5  # To the subscribers, so that they get few anno
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 # They bound the time for which a leader holds an operation before it names it.
 MAX_SPREAD_EPOCHS, PROMPT_SPREAD_EPOCHS = 0.75, 0.5
-MAX_INLINE_HOPS = 0.5  # The upload time that the operations in an outline may add to each of its copies.
 
 
 @dataclass
@@ -131,6 +130,7 @@ class OperationGossip:
         self._quotas, self._uploaded_bytes = Quotas(local.plan.body_bytes), 0
         self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
         self._offers: dict[int, dict[bytes, None]] = {}  # The announced ids that this node lacks, by peer.
+        self._refused_offers: dict[int, dict[bytes, None]] = {}  # Those whose request the budget has refused.
         self._offer_counts: Counter[int] = Counter()
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
@@ -160,6 +160,9 @@ class OperationGossip:
         self._forgers.clear()
         self._offer_counts.clear()
         self._reordering_counts.clear()
+        refused_offers, self._refused_offers = self._refused_offers, {}
+        for node_id, ids in refused_offers.items():
+            self.handle_announcement(node_id, OperationAnnouncement(tuple(ids)))
 
     def _select_retained_items(self) -> dict[bytes, _Forwarded]:
         """An operation that waits for room in a body stays, so that its repetitions do not spread again."""
@@ -213,7 +216,7 @@ class OperationGossip:
 
     def select_body(self, state: ChainState, epoch: int, declarations: Sequence[Declaration]) -> Body:
         """An operation that has not spread yet lengthens the outline, which only a few are worth."""
-        pool, spread, timing = self._collect_waiting(state), self.list_spread_operations(), self._local.timing
+        pool, spread = self._collect_waiting(state), self.list_spread_operations()
         must_inline = self._must_inline_body()
         for operation_id, item in self._forwarded.items():
             is_due = item.is_urgent and (must_inline or classify_operation(state, item.operation) == SUSPECT_CLASS)
@@ -223,8 +226,7 @@ class OperationGossip:
         self._random.shuffle(spread)
         spread += self._list_named_operations()  # Their block may have failed.
         spread = [operation for operation in spread if not is_expired_evidence(state, operation, epoch)]
-        inline_bytes = MAX_INLINE_HOPS * timing.hop_seconds * timing.uplink_bytes_per_second
-        inline_bytes += must_inline * len(state.registry) / 8  # For the bitmap of an attendance.
+        inline_bytes = compute_inline_bytes(self._local.plan, len(state.registry), has_attendance=must_inline)
         return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
 
     def select_held_operations(self, state: ChainState) -> Body:
@@ -402,8 +404,23 @@ class OperationGossip:
         item.holders.update(receivers)
         self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count)
         self._outbox.send_message(
-            receivers, message, TrafficAccount.MEMBERSHIP, Priority.LIVENESS if is_suspect else priority
+            receivers,
+            message,
+            TrafficAccount.MEMBERSHIP,
+            Priority.LIVENESS if is_suspect else priority,
+            on_refused=functools.partial(self._handle_refused_push, item),
         )
+
+    def _handle_refused_push(self, item: _Forwarded, node_id: int) -> None:
+        """A later announcement names the operation, so that `node_id` can request it."""
+        item.holders.discard(node_id)
+        item.informed.discard(node_id)
+        self._uploaded_bytes = max(0, self._uploaded_bytes - DATAGRAM_OVERHEAD_BYTES - item.byte_count)
+
+    def _handle_refused_announcement(self, items: Sequence[_Forwarded], node_id: int) -> None:
+        """The next finalization or operation schedules another one."""
+        for item in items:
+            item.informed.discard(node_id)
 
     def _get_phase_seconds(self) -> float:
         """An operation is announced at this age, by which the neighbors usually have it from their parents."""
@@ -433,8 +450,14 @@ class OperationGossip:
             for operation_id in ids:
                 items[operation_id].informed.add(node_id)
             if ids:
+                on_refused = functools.partial(self._handle_refused_announcement, [items[key] for key in ids])
                 self._outbox.send_message(
-                    [node_id], OperationAnnouncement(tuple(ids)), TrafficAccount.MEMBERSHIP, Priority.GOSSIP
+                    [node_id],
+                    OperationAnnouncement(tuple(ids)),
+                    TrafficAccount.MEMBERSHIP,
+                    Priority.GOSSIP,
+                    None,
+                    on_refused,
                 )
 
     def _schedule_request(self, node_id: int, hop_count: float) -> None:
@@ -455,4 +478,13 @@ class OperationGossip:
         if ids := tuple(key for key in offered if key not in awaited)[:MAX_OPERATION_ID_COUNT]:
             deadline = now + REQUEST_TIMEOUT_HOPS * self._local.timing.hop_seconds
             self._request_deadlines.update(dict.fromkeys(ids, deadline))
-            self._outbox.send_message([node_id], OperationRequest(ids), TrafficAccount.MEMBERSHIP)
+            on_refused = functools.partial(self._handle_refused_request, ids)
+            self._outbox.send_message(
+                [node_id], OperationRequest(ids), TrafficAccount.MEMBERSHIP, on_refused=on_refused
+            )
+
+    def _handle_refused_request(self, ids: Sequence[bytes], node_id: int) -> None:
+        """`node_id` announces each operation once, so its offers stay until the next window."""
+        for key in ids:
+            self._request_deadlines.pop(key, None)
+        self._refused_offers.setdefault(node_id, {}).update(dict.fromkeys(ids))

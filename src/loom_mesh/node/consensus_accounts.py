@@ -8,6 +8,7 @@ from loom_mesh.network.messages import (
     Announcement,
     BlockTemplate,
     BroadcastRequest,
+    ConsensusMessage,
     Contribution,
     Message,
     Proposal,
@@ -20,11 +21,7 @@ def _get_view_account(view: int) -> TrafficAccount:
     return TrafficAccount.DECISION if view <= VIEWS_PER_ROUND else TrafficAccount.CONSENSUS
 
 
-def get_proposal_account(message: Proposal | BlockTemplate) -> TrafficAccount:
-    return _get_view_account(message.view if isinstance(message, Proposal) else 0)
-
-
-def get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
+def _get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
     kind, view = vote.topic.kind, vote.topic.index
     if kind == Kind.TIMEOUT:
         return TrafficAccount.DECISION if view < VIEWS_PER_ROUND else TrafficAccount.RETRY
@@ -35,28 +32,33 @@ def get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
     return _get_view_account(view) if kind == Kind.PREPARE else TrafficAccount.CONSENSUS
 
 
-def get_certificate_account(message: Certificate | Announcement | BroadcastRequest) -> TrafficAccount:
-    if message.topic.kind == Kind.PROPOSE:
-        return _get_view_account(message.topic.index)
-    return TrafficAccount.FINALITY if message.topic.kind == Kind.COMMIT else TrafficAccount.DECISION
-
-
-def get_charged_account(message: Message, stated_account: TrafficAccount) -> TrafficAccount:
-    """Return the sender's account. A full node still votes, proposes, announces and requests.
-
-    A copy of the broadcast that ends an epoch takes a `stated_account` that is more urgent than CONSENSUS.
-    """
+def get_consensus_account(message: ConsensusMessage) -> TrafficAccount:
+    """Return the account for which the sender of `message` needs the receiver's credit."""
     match message:
         case Contribution() | Acknowledgement():
-            is_own_vote = isinstance(message, Contribution) and not (message.level or message.needs_acknowledgement)
-            account = get_vote_account(message)
-            return TrafficAccount.FINALITY if is_own_vote and account is TrafficAccount.DECISION else account
-        case Proposal() | BlockTemplate() if get_proposal_account(message) is not TrafficAccount.DECISION:
-            return get_proposal_account(message)
-        case Proposal() | BlockTemplate() | Certificate():
+            return _get_vote_account(message)
+        case Proposal():
+            return _get_view_account(message.view)
+        case BlockTemplate() | ViewStatus():  # A status is as urgent as the lock that answers it.
+            return TrafficAccount.DECISION
+        case Certificate(topic=topic) | Announcement(topic=topic) | BroadcastRequest(topic=topic):
+            if topic.kind == Kind.PROPOSE:
+                return _get_view_account(topic.index)
+            return TrafficAccount.FINALITY if topic.kind == Kind.COMMIT else TrafficAccount.DECISION
+    return TrafficAccount.CONSENSUS
+
+
+def get_charged_account(
+    message: Message, credit_account: TrafficAccount, stated_account: TrafficAccount
+) -> TrafficAccount:
+    """Return the sender's account. For a message of consensus it follows from `credit_account`.
+
+    A full node still sends its own vote and its status. A copy of the broadcast that ends an epoch takes a
+    `stated_account` that is more urgent than CONSENSUS.
+    """
+    match message:
+        case Contribution(level=0, needs_acknowledgement=False) | ViewStatus():
+            return TrafficAccount.FINALITY if credit_account is TrafficAccount.DECISION else credit_account
+        case Proposal() | BlockTemplate() | Certificate() if credit_account <= TrafficAccount.DECISION:
             return stated_account if stated_account < TrafficAccount.CONSENSUS else TrafficAccount.DECISION
-        case ViewStatus():
-            return TrafficAccount.FINALITY
-        case Announcement() | BroadcastRequest():
-            return get_certificate_account(message)
-    return stated_account
+    return credit_account if isinstance(message, ConsensusMessage) else stated_account

@@ -24,8 +24,10 @@ from loom_mesh.node.consensus_accounts import get_charged_account
 from loom_mesh.node.message_router import MessageRouter
 from loom_mesh.node.services import Services
 from loom_mesh.overlay.effects import SendMessage
+from loom_mesh.overlay.timers import Timers
 
 TURNOVER_HOPS = 10  # Between the starts of two nodes' windows, and the grant that follows.
+RESERVATION_HOPS = 3  # By then a reply has arrived, and counts as received.
 
 
 def _outlasts_window(message: Message) -> bool:
@@ -37,7 +39,7 @@ def _outlasts_window(message: Message) -> bool:
 
 class MessageSender:
     def __init__(self, services: Services, router: MessageRouter) -> None:
-        self._services, self._router = services, router
+        self._services, self._router, self._timers = services, router, Timers(services.outbox)
 
     def send_message(self, effect: SendMessage, attempt: int = 0) -> None:
         """A commit certificate causes messages while the windows at both ends are at their fullest. These wait."""
@@ -59,7 +61,7 @@ class MessageSender:
         payload, is_unknown = msgspec.msgpack.encode(effect.message), local.node_id is None
         byte_count = compute_wire_bytes(len(payload), local.plan.datagram_bytes)
         credit_account = self._router.get_account(effect.message)
-        usual_account = get_charged_account(effect.message, effect.account)
+        usual_account = get_charged_account(effect.message, credit_account, effect.account)
         is_broadcast, refused = isinstance(effect.message, BroadcastMessage | Announcement), []
         for receiver in effect.receivers:
             if receiver == local.node_id:
@@ -69,7 +71,7 @@ class MessageSender:
             is_voter = not isinstance(receiver, int) or receiver in local.state.registry
             # A leaver still follows the views, but its copies end no epoch, so they leave the reserve.
             account = usual_account if is_voter or not is_broadcast else TrafficAccount.RETRY
-            if has_credit and (effect.is_charged or transport.budget.try_spend(account, byte_count)):
+            if has_credit and (effect.is_charged or self._try_pay(effect, account, byte_count)):
                 self._services.traffic_log.record_message("sent", effect.message, account, byte_count)
                 transport.send_message(
                     peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
@@ -77,3 +79,16 @@ class MessageSender:
             else:
                 refused.append(receiver)
         return tuple(refused)
+
+    def _try_pay(self, effect: SendMessage, account: TrafficAccount, byte_count: int) -> bool:
+        """Each type of request has one reservation, so false announcements cannot close the other accounts."""
+        budget, key = self._services.transport.budget, type(effect.message)
+        if not effect.reply_bytes:
+            return budget.try_spend(account, byte_count)
+        self._timers.cancel(key)
+        if not (budget.try_reserve(account, key, effect.reply_bytes) and budget.try_spend(account, byte_count)):
+            budget.release_reservation(key)
+            return False
+        seconds = RESERVATION_HOPS * self._services.local.timing.hop_seconds
+        self._timers.schedule(key, seconds, lambda: budget.release_reservation(key))
+        return True

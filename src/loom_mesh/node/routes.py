@@ -46,7 +46,7 @@ from loom_mesh.network.messages import (
     UnloggedPollReply,
     ViewStatus,
 )
-from loom_mesh.node.consensus_accounts import get_certificate_account, get_proposal_account, get_vote_account
+from loom_mesh.node.consensus_accounts import get_consensus_account
 from loom_mesh.node.late_credit import LateCredit
 from loom_mesh.node.later_commits import LaterCommitReceived
 from loom_mesh.node.message_router import MessageRouter, create_receiver
@@ -80,13 +80,11 @@ def _add_consensus_routes(
             services.outbox.emit(LaterCommitReceived(node_id, certificate.topic.epoch, certificate.digest))
 
     consensus = create_receiver(senders.match_account, services.consensus.handle_message)
-    router.add_route(Contribution | Acknowledgement, get_vote_account, consensus)
-    router.add_route(Proposal | BlockTemplate, get_proposal_account, consensus)
-    router.add_route(BroadcastSubscription | BodyRequest, None, consensus)
-    router.add_route(Announcement | BroadcastRequest, get_certificate_account, consensus)
-    router.add_route(ViewStatus, POLLING, consensus)
+    router.add_route(Contribution | Acknowledgement | ViewStatus, get_consensus_account, consensus)
+    router.add_route(Proposal | BlockTemplate | Announcement | BroadcastRequest, get_consensus_account, consensus)
+    router.add_route(BroadcastSubscription | BodyRequest, get_consensus_account, consensus)
     comparison = create_receiver(senders.match_account, compare_certificate)
-    router.add_route(Certificate, get_certificate_account, comparison, consensus)
+    router.add_route(Certificate, get_consensus_account, comparison, consensus)
     router.add_route(
         SignatureQuery, None, create_receiver(senders.match_account, services.consensus.answer_signature_query)
     )

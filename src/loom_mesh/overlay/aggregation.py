@@ -54,8 +54,8 @@ class _Pool:
 class Aggregation:
     """With `on_certificate`, it minimizes the time to `threshold` and retries. Without, it maximizes the signers.
 
-    `spread_seconds` is how far apart honest members cast their votes. Without `is_persistent`, nothing escalates,
-    except once in a tree of relays.
+    `spread_seconds` is how far apart honest members cast their votes. Without `is_persistent`, nothing is
+    acknowledged or repeated, except that a vote goes to further relays once if the tree starts with them.
     """
 
     def __init__(
@@ -83,6 +83,7 @@ class Aggregation:
         self._start_time = outbox.time()
         self._unacknowledged: dict[tuple[int, int, int], int] = {}  # The signer count, by sender, level and index.
         self._acknowledged_children: dict[int, None] = {}
+        self.asked_nodes: set[int] = set()  # They have got a repeated vote of this node.
         self._schedules: dict[VoteRange, ReportSchedule] = {}
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
 
@@ -200,7 +201,7 @@ class Aggregation:
         if self.tree.starts_with_relays:
             overdue_time = self._start_time + self._spread_seconds + FLAT_ACKNOWLEDGEMENT_DELAY * self._overdue_seconds
             delay = max(self._overdue_seconds / 2, overdue_time - self._outbox.time())
-        if self._is_persistent or not self.tree.starts_with_relays:
+        if self._is_persistent:
             self._timers.schedule(source, delay, functools.partial(self._acknowledge_unless_abandoned, source))
 
     def _acknowledge_unless_abandoned(self, source: tuple[int, int, int]) -> None:
@@ -290,11 +291,12 @@ class Aggregation:
             self._send_contribution,
             self._topic.index,
             self._is_persistent,
+            self._overdue_seconds,
         )
 
     def _send_latest(self, sender: ContributionSender) -> None:
         sender.send_contribution()
-        if self._has_retries:
+        if self._has_retries and self._is_persistent:
             delay = self._overdue_seconds + FAILOVER_SPREAD_SHARE * self._spread_seconds
             sender.await_acknowledgements(delay, REPLY_HOPS * self._local.timing.hop_seconds)
 
@@ -327,12 +329,16 @@ class Aggregation:
             yield seconds
             seconds = max(seconds, min(RETRY_GROWTH * seconds, max_seconds))
 
-    def _send_contribution(self, contribution: Contribution, aggregators: Sequence[int]) -> None:
+    def _send_contribution(
+        self, contribution: Contribution, aggregators: Sequence[int], on_refused: Callable[[int], None]
+    ) -> None:
         aggregators = list(dict.fromkeys((*aggregators, *self._routes.list_substitutes())))
         node_id = self._local.node_id
         priority = Priority.CONTROL  # Behind operations or parts, a heartbeat would miss its cell's report.
         if not (self._on_certificate or contribution.level) and node_id in self._local.state.missed_heartbeats:
             priority = Priority.LIVENESS
-        self._outbox.send_message(aggregators, contribution, TrafficAccount.CONSENSUS, priority)
+        if contribution.needs_acknowledgement and not contribution.level:
+            self.asked_nodes.update(aggregators)
+        self._outbox.send_message(aggregators, contribution, TrafficAccount.CONSENSUS, priority, on_refused=on_refused)
         if node_id is not None and node_id in aggregators:
             self.handle_contribution(node_id, contribution)

@@ -5,12 +5,15 @@ so a body that only its leader holds follows the path of the outline.
 """
 
 import functools
+import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
 
+from loom_mesh.chain.byte_table import PROPOSAL_BYTES
+from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Body, Operation
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.crypto.hashing import hash_bytes
@@ -26,6 +29,7 @@ from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
+from loom_mesh.overlay.timing import HOP_BYTES, PROPAGATION_SECONDS
 
 REQUEST_TIMEOUT_HOPS = 4
 MAX_REQUEST_COUNT = 4
@@ -33,6 +37,8 @@ MAX_RETRY_RECEIVER_COUNT = 3
 MAX_REPLY_COUNT = 2  # Of one operation to one peer.
 STRANGER_COPY_COUNT = 3  # Of one body, for all peers together that have no edge to this node.
 WITHHOLDING_TIMEOUT_HOPS = 12
+MAX_INLINE_HOPS = 0.5  # The planned upload time that the operations in an outline may add to each of its copies.
+DECLARATION_BYTES = 32  # Of a leader's own declarations, which no other node holds.
 
 
 @dataclass(frozen=True)
@@ -52,6 +58,22 @@ def hash_encoded_operation(data: bytes, salt: bytes = b"") -> bytes:
     return hash_bytes(salt + data)[:OPERATION_ID_BYTES]
 
 
+def compute_inline_bytes(plan: Plan, node_count: int, has_attendance: bool) -> int:
+    """Return the room in an outline for operations that have not spread. No measured delay can raise it."""
+    hop_bytes = HOP_BYTES + node_count / 8 + PROPAGATION_SECONDS * plan.uplink_bytes_per_second
+    return int(MAX_INLINE_HOPS * hop_bytes + has_attendance * node_count / 8)
+
+
+def compute_max_inline_bytes(local: LocalState, epoch: int) -> int:
+    """Return the limit on the whole operations in an outline for `epoch`, which `local.state` must assign."""
+    node_count = len(local.state.get_assignment(epoch).registry)
+    return min(local.plan.body_bytes, compute_inline_bytes(local.plan, node_count, True) + DECLARATION_BYTES)
+
+
+def count_inline_bytes(outline: Outline) -> int:
+    return sum(len(msgspec.msgpack.encode(item)) for item in outline if not isinstance(item, bytes))
+
+
 @dataclass
 class _NamedBody:
     epoch: int
@@ -63,6 +85,9 @@ class _NamedBody:
     body: Body | None = None
     byte_count: int = 0
     stranger_bytes: int = 0
+    request_count: int = 0  # Of those that have left this node.
+    tried_holders: Counter[int] = field(default_factory=Counter)
+    awaited_holders: list[int] = field(default_factory=list)
     reply_counts: Counter[tuple[int, bytes]] = field(default_factory=Counter)
 
 
@@ -102,13 +127,19 @@ class BodyTransfer:
             if (item.epoch, item.view) == (epoch, view) and item.body is not None:
                 return item.body
         body, known = select_body(epoch), set(self.list_spread_operations())
-        digest = hash_body(body)
-        outline = tuple(derive_operation_id(item, digest) if item in known else item for item in body)
-        self.add_outline(epoch, view, digest, outline, None)
+        digest, free_bytes = hash_body(body), compute_max_inline_bytes(self._local, epoch)
+        outline: Outline = ()
+        for operation in body:
+            is_inline = operation not in known and count_inline_bytes((operation,)) <= free_bytes
+            outline += (operation if is_inline else derive_operation_id(operation, digest),)
+            free_bytes -= count_inline_bytes(outline[-1:])
+        self.add_outline(epoch, view, digest, outline, None, body)
         return body
 
-    def add_outline(self, epoch: int, view: int, digest: bytes, outline: Outline, sender: int | None) -> None:
-        """The leader of `view` has signed `digest` and `outline`."""
+    def add_outline(
+        self, epoch: int, view: int, digest: bytes, outline: Outline, sender: int | None, own_body: Body = ()
+    ) -> None:
+        """The leader of `view` has signed `digest` and `outline`. If this node is that leader, it has `own_body`."""
         if (key := (epoch, digest, outline)) in self._bodies:
             return
         ids = [item for item in outline if isinstance(item, bytes)]
@@ -117,11 +148,13 @@ class BodyTransfer:
         if len(missing_ids) < len(ids):  # `byte_count` counts each id once, so it would not bound the body.
             missing_ids.clear()
             return
-        for operation in (*self.list_known_operations(), *self.list_named_operations()) if missing_ids else ():
+        for operation in (
+            (*own_body, *self.list_known_operations(), *self.list_named_operations()) if missing_ids else ()
+        ):
             self._insert_operation(named, operation)
         self._complete_body(named)
         if named.missing_ids:
-            self._send_request(named, sender, 0)
+            self._send_request(named, sender)
 
     def handle_operation(self, operation: Operation) -> bool:
         """Return whether an open body names `operation`. It need not be valid, since a block skips invalid ones."""
@@ -139,6 +172,10 @@ class BodyTransfer:
                     break
                 if operation_id in named.missing_ids:
                     named.missing_ids[operation_id].add(sender)
+
+    def estimate_proposal_bytes(self) -> int:
+        """Return the size of an honest proposal whose outline has no room left for whole operations."""
+        return PROPOSAL_BYTES + compute_max_inline_bytes(self._local, self._local.state.epoch + 1)
 
     def estimate_timeout_seconds(self) -> float:
         """Return the time after its outline by which a body has reached nearly all nodes, repairs included."""
@@ -185,27 +222,52 @@ class BodyTransfer:
                 return
             named.stranger_bytes += len(msgspec.msgpack.encode(message))
         named.reply_counts[node_id, operation_id] += 1
-        self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS)
+        on_refused = functools.partial(self._handle_refused_reply, named, operation_id)
+        self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS, on_refused=on_refused)
 
-    def _send_request(self, named: _NamedBody, sender: int | None, attempt: int, asked: Sequence[int] = ()) -> None:
-        """Ask the sender of the outline, unless it has failed before. Then alternate with all other sources."""
-        if not named.missing_ids:
-            self._failed_holders.difference_update(asked if len(asked) == 1 else ())
+    def _handle_refused_reply(self, named: _NamedBody, operation_id: bytes, node_id: int) -> None:
+        named.reply_counts[node_id, operation_id] -= 1
+
+    def _send_request(self, named: _NamedBody, sender: int | None) -> None:
+        """Ask the sender of the outline, unless it has failed before, and then the sources."""
+        if len(named.awaited_holders) == 1:
+            (self._failed_holders.add if named.missing_ids else self._failed_holders.discard)(*named.awaited_holders)
+        if not named.missing_ids or named.epoch <= self._local.state.epoch or named.request_count >= MAX_REQUEST_COUNT:
             return
-        self._failed_holders.update(asked if len(asked) == 1 else ())
-        if named.epoch <= self._local.state.epoch or attempt >= MAX_REQUEST_COUNT:
-            return
-        neighbors, timing = self._get_neighbors(), self._local.timing
-        candidates = dict.fromkeys([sender, *neighbors.sources, *neighbors.substitutes])
-        holders = sorted((node for node in candidates if node is not None), key=self._failed_holders.__contains__)
-        receivers = [node for node in holders if node not in asked][: MAX_RETRY_RECEIVER_COUNT if attempt % 2 else 1]
-        if not attempt and sender is not None and sender not in neighbors.sources:
-            receivers = [sender]  # The outline is climbing, so no source holds more.
+        holders, timing = self._select_holders(named, sender), self._local.timing
+        named.tried_holders.update(holders)
+        named.awaited_holders, named.request_count = holders, named.request_count + 1
+        missing_share = len(named.missing_ids) / len(named.outline)
         for start in range(0, len(named.missing_ids), MAX_OPERATION_ID_COUNT):
-            request = BodyRequest(tuple(named.missing_ids)[start : start + MAX_OPERATION_ID_COUNT])
-            self._outbox.send_message(receivers or holders, request, TrafficAccount.CONSENSUS)
-        seconds = REQUEST_TIMEOUT_HOPS * timing.hop_seconds
-        seconds += self._estimate_upload_seconds() * len(named.missing_ids) / len(named.outline)
-        retry = functools.partial(self._send_request, named, sender, attempt + 1, receivers)
+            self._outbox.send_message(
+                holders,
+                BodyRequest(tuple(named.missing_ids)[start : start + MAX_OPERATION_ID_COUNT]),
+                TrafficAccount.CONSENSUS,
+                on_refused=functools.partial(self._handle_refused_request, named),
+                reply_bytes=math.ceil(len(holders) * missing_share * (self._local.plan.body_bytes - named.byte_count)),
+            )
+        seconds = REQUEST_TIMEOUT_HOPS * timing.hop_seconds + self._estimate_upload_seconds() * missing_share
+        seconds = timing.compute_backoff_seconds(seconds, (named.request_count - 1) // 2)
         key = named.epoch, named.digest, named.outline
-        self._timers.schedule(key, timing.compute_backoff_seconds(seconds, attempt // 2), retry)
+        self._timers.schedule(key, seconds, functools.partial(self._send_request, named, sender))
+
+    def _select_holders(self, named: _NamedBody, sender: int | None) -> list[int]:
+        """Every second request goes to several, as long as their replies together are no more than one body."""
+        neighbors, tried = self._get_neighbors(), named.tried_holders
+        if not tried and sender is not None and sender not in neighbors.sources:
+            return [sender]  # The outline is climbing, so no source holds more.
+        holders = [
+            node for node in dict.fromkeys([sender, *neighbors.sources, *neighbors.substitutes]) if node is not None
+        ]
+        holders.sort(key=lambda node: (tried[node], node in self._failed_holders))
+        max_count = min(MAX_RETRY_RECEIVER_COUNT, len(named.outline) // len(named.missing_ids))
+        return [node for node in holders if tried[node] == tried[holders[0]]][
+            : max_count if named.request_count % 2 else 1
+        ]
+
+    def _handle_refused_request(self, named: _NamedBody, holder: int) -> None:
+        """`holder` has not failed. An attempt that reached nobody counts only once a later view has another body."""
+        if holder in named.awaited_holders:
+            named.awaited_holders.remove(holder)
+            is_replaced = any(item.epoch == named.epoch and item.view > named.view for item in self._bodies.values())
+            named.request_count -= not (named.awaited_holders or is_replaced)

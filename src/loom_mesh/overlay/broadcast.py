@@ -10,7 +10,7 @@ origins of certificates, the core and the next leaders keep paths to the roots.
 import functools
 import math
 import random
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -30,7 +30,6 @@ from loom_mesh.network.messages import (
     BroadcastMessage,
     BroadcastRequest,
     BroadcastSubscription,
-    Message,
     Proposal,
 )
 from loom_mesh.network.wire import compute_wire_bytes
@@ -39,6 +38,7 @@ from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.peers import DeclarePeers
+from loom_mesh.overlay.progress import TIMER_SLACK_SECONDS
 from loom_mesh.overlay.sources import SOURCE_COUNT as SOURCE_COUNT
 from loom_mesh.overlay.sources import Sources
 from loom_mesh.overlay.subscribers import COPY_FACTOR, Subscribers
@@ -52,6 +52,7 @@ LEADER_EPOCH_COUNT = 3  # A leader opens its paths this early.
 MAX_CLIMB_COPY_COUNT = 3  # From a node that receives this early, a climb is not worth new paths.
 REQUEST_DELAY_HOPS, RELAY_REQUEST_DELAY_HOPS = 1.5, 0.5
 REQUEST_TIMEOUT_HOPS = 2.5
+REFUSAL_DELAY_HOPS = 6  # Until a refused copy is announced. Its receiver first tries its other sources.
 MAX_OPEN_ANNOUNCEMENTS = 6  # Per source, of messages that have not arrived.
 
 
@@ -77,17 +78,25 @@ def create_announcement(message: BroadcastMessage) -> Announcement:
     return Announcement(topic, digest[:FINGERPRINT_BYTES])
 
 
+def _rank_topic(topic: Topic) -> tuple[int, bool, int, bool]:
+    return topic.epoch, topic.kind == Kind.COMMIT, topic.index, topic.kind != Kind.PROPOSE
+
+
 @dataclass
 class _HeldMessage:
     message: BroadcastMessage
     receivers: set[int]
     late_subscribers: set[int] = field(default_factory=set)
+    offered_nodes: set[int] = field(default_factory=set)  # Each may request one copy, whatever it has been sent before.
+    uninformed_nodes: set[int] = field(default_factory=set)  # The budget has refused their copy or announcement.
 
 
 @dataclass
 class _MissingMessage:
     announcers: list[int] = field(default_factory=list)
-    asked_nodes: set[int] = field(default_factory=set)
+    asked_nodes: set[int] = field(default_factory=set)  # Since their latest announcement.
+    request_counts: Counter[int] = field(default_factory=Counter)  # Including refused requests.
+    request_deadline: float = -math.inf  # Of the one open request.
 
 
 class Broadcast:
@@ -171,17 +180,23 @@ class Broadcast:
         upward = [] if is_from_above else self._list_upward_receivers(message, sender, neighbors)
         receivers = [node for node in dict.fromkeys([*upward, *neighbors.children]) if node not in holders]
         self._messages[announcement] = _HeldMessage(message, set(receivers).difference(upward))
+        self._missing = {  # The announcements of failed views would otherwise use up the limit of their senders.
+            item: missing
+            for item, missing in self._missing.items()
+            if self._timers.is_scheduled(item) or not self._is_superseded(item)
+        }
         # Only the receivers of a descending copy have other sources, and no node can replace the origin.
         account = TrafficAccount.DECISION if upward else TrafficAccount.RELAYING
         account = TrafficAccount.FINALITY if sender is None else account
-        self._outbox.send_message(receivers, message, account, Priority.BROADCAST)
+        on_refused = functools.partial(self._handle_refusal, announcement)
+        self._outbox.send_message(receivers, message, account, Priority.BROADCAST, on_refused=on_refused)
         if not isinstance(message, Certificate):
             topic, digest = announcement.topic, _get_body_digest(message)
             self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
         is_descending = sender in neighbors.parents and node_id not in neighbors.roots
         # Holders among the subscribers get it too, since they replace a source that is silent.
         informed = [*neighbors.subscribers, *(node for node in self.sources if not (is_descending or node in holders))]
-        self._send_message([node for node in informed if node not in receivers], announcement)
+        self._send_announcement([node for node in informed if node not in receivers], announcement)
         is_entry = node_id in neighbors.roots or node_id in self._trees.core
         if sender is not None and not (announcers or is_entry or sender in (*self.sources, *neighbors.subscribers)):
             self._sources.adopt_source(sender)
@@ -232,6 +247,7 @@ class Broadcast:
             self._deliveries.remove(delivery)
             if missing := self._missing.get(delivery[0]):
                 missing.asked_nodes.add(node_id)
+                missing.request_deadline = -math.inf
                 self._schedule_request(delivery[0], 0)
 
     def handle_message(
@@ -247,40 +263,88 @@ class Broadcast:
             case BroadcastSubscription():
                 self._handle_subscription(sender, message)
 
-    def _send_message(self, node_ids: Iterable[int], message: Message) -> None:
-        self._outbox.send_message(node_ids, message, TrafficAccount.CONSENSUS)
+    def offer_message(self, node_id: int, message: BroadcastMessage, on_refused: Callable[[int], None]) -> None:
+        """`node_id` lacks the published `message`, and may request it once. The caller limits the rate of offers."""
+        if held := self._messages.get(announcement := create_announcement(message)):
+            held.offered_nodes.add(node_id)
+            self._outbox.send_message([node_id], announcement, TrafficAccount.CONSENSUS, on_refused=on_refused)
+
+    def handle_offer(self, sender: int, announcement: Announcement) -> None:
+        """This node has asked `sender` for what it lacks, so `sender` need not be a neighbor."""
+        is_neighbor = self._is_neighbor(sender)
+        if not (is_neighbor or announcement.topic.kind == Kind.PROPOSE):
+            return
+        if announcement.topic.epoch == self._local.state.epoch + 1:  # A delivery that is not held was dropped.
+            for delivery in [delivery for delivery in self._deliveries if delivery[0] == announcement]:
+                self._deliveries.remove(delivery)
+        if self._add_announcer(sender, announcement):
+            self._schedule_request(announcement, self._estimate_push_delay(sender) if is_neighbor else 0)
+
+    def _is_neighbor(self, node_id: int) -> bool:
+        return node_id in self.sources or node_id in self._subscribers.nodes[Stream.CONSENSUS]
+
+    def _send_announcement(self, node_ids: Iterable[int], announcement: Announcement) -> None:
+        on_refused = functools.partial(self._handle_refusal, announcement)
+        self._outbox.send_message(node_ids, announcement, TrafficAccount.CONSENSUS, on_refused=on_refused)
+
+    def _handle_refusal(self, announcement: Announcement, node_id: int) -> None:
+        """`node_id` has got neither the message nor its announcement."""
+        if held := self._messages.get(announcement):
+            held.receivers.discard(node_id)
+            held.uninformed_nodes.add(node_id)
+            announce = functools.partial(self._announce_again, announcement)
+            self._timers.schedule(("refused", announcement), REFUSAL_DELAY_HOPS * self._get_hop_seconds(), announce)
+
+    def _announce_again(self, announcement: Announcement) -> None:
+        if (held := self._messages.get(announcement)) and not self._is_superseded(announcement):
+            nodes, held.uninformed_nodes = held.uninformed_nodes - held.receivers, set()
+            self._send_announcement(sorted(filter(self._is_neighbor, nodes)), announcement)
+
+    def _is_superseded(self, announcement: Announcement) -> bool:
+        """Return whether this node holds a message of a later step of consensus. A template can be an epoch early."""
+        topics = (item.topic for item in self._messages if item.topic.index or item.topic.kind != Kind.PROPOSE)
+        return any(_rank_topic(topic) > _rank_topic(announcement.topic) for topic in topics)
 
     def _handle_subscription(self, sender: int, subscription: BroadcastSubscription) -> None:
         is_new = self._subscribers.store_subscription(sender, subscription)
         for announcement, held in self._messages.items() if is_new else ():
             if announcement.topic.epoch >= subscription.epoch and sender not in held.receivers | held.late_subscribers:
                 held.late_subscribers.add(sender)
-                self._send_message([sender], announcement)
+                self._send_announcement([sender], announcement)
 
     def _handle_request(self, sender: int, topic: Topic) -> None:
-        held = next((held for item, held in reversed(self._messages.items()) if item.topic == topic), None)
-        if held is None or sender in held.receivers:
+        """The latest message of `topic` is sent, unless an earlier one was offered."""
+        items = [item for item in reversed(self._messages) if item.topic == topic]
+        if not items:
             return
+        announcement = max(items, key=lambda item: sender in self._messages[item].offered_nodes)
+        held = self._messages[announcement]
         has_capacity = len(held.receivers) < self._subscribers.get_limit(Stream.CONSENSUS, COPY_FACTOR)
-        if sender in self.sources or (has_capacity and sender in self._subscribers.nodes[Stream.CONSENSUS]):
-            held.receivers.add(sender)
-            self._send_message([sender], held.message)
+        is_served = sender in self.sources or (has_capacity and sender in self._subscribers.nodes[Stream.CONSENSUS])
+        if sender in held.offered_nodes or (is_served and sender not in held.receivers):
+            held.offered_nodes.discard(sender)
+            held.receivers.update([sender] * is_served)
+            on_refused = functools.partial(self._handle_refusal, announcement)
+            self._outbox.send_message([sender], held.message, TrafficAccount.CONSENSUS, on_refused=on_refused)
 
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
-        if sender not in self.sources and sender not in self._subscribers.nodes[Stream.CONSENSUS]:
-            return
+        if self._is_neighbor(sender) and self._add_announcer(sender, announcement):
+            self._schedule_request(announcement, self._estimate_push_delay(sender))
+
+    def _add_announcer(self, sender: int, announcement: Announcement) -> bool:
+        """Return whether this node lacks the message, and may request it from `sender`."""
         self._sources.record_activity(sender)
-        if (
-            not 0 < announcement.topic.epoch - self._local.state.epoch <= 2
-            or announcement in self._messages
-            or sum(sender in item.announcers for item in self._missing.values()) >= MAX_OPEN_ANNOUNCEMENTS
-        ):
-            return
-        missing = self._missing.setdefault(announcement, _MissingMessage())
-        if sender in missing.announcers:
-            return
-        missing.announcers.append(sender)
-        self._schedule_request(announcement, self._estimate_push_delay(sender))
+        if held := self._messages.get(announcement):
+            held.uninformed_nodes.discard(sender)
+        if held or not 0 < announcement.topic.epoch - self._local.state.epoch <= 2:
+            return False
+        if (missing := self._missing.get(announcement)) and sender in missing.announcers:
+            missing.asked_nodes.discard(sender)  # The request or its reply was lost or refused.
+            return True
+        if sum(sender in item.announcers for item in self._missing.values()) >= MAX_OPEN_ANNOUNCEMENTS:
+            return False
+        self._missing.setdefault(announcement, _MissingMessage()).announcers.append(sender)
+        return True
 
     def _estimate_push_delay(self, announcer: int) -> float:
         """Return the seconds from an announcement until a push is overdue. A whole subtree waits with a relay."""
@@ -302,16 +366,35 @@ class Broadcast:
         self._timers.schedule(announcement, seconds, functools.partial(self._send_request, announcement))
 
     def _send_request(self, announcement: Announcement) -> None:
-        """Ask each announcer once: the sources first, and the latest of them, since false announcements come early."""
+        """Ask one announcer at a time: the sources first, and the latest of them, since false ones come early."""
         missing = self._missing.get(announcement)
         if missing is None or announcement in dict(self._deliveries):
             return
         if not (holders := [node for node in missing.announcers if node not in missing.asked_nodes]):
             return
+        if (remaining_seconds := missing.request_deadline - self._outbox.time()) > TIMER_SLACK_SECONDS:
+            self._schedule_request(announcement, remaining_seconds)
+            return
+        min_count = min(missing.request_counts[node] for node in holders)
+        holders = [node for node in holders if missing.request_counts[node] == min_count]
         if sources := [node for node in holders if node in self.sources]:
             self._sources.unanswered_nodes.add(holder := sources[-1])
         else:
             holder = self._random.choice(holders)
         missing.asked_nodes.add(holder)
-        self._send_message([holder], BroadcastRequest(announcement.topic))
-        self._schedule_request(announcement, REQUEST_TIMEOUT_HOPS * self._get_hop_seconds())
+        missing.request_counts[holder] += 1
+        topic, timeout_seconds = announcement.topic, REQUEST_TIMEOUT_HOPS * self._get_hop_seconds()
+        missing.request_deadline = self._outbox.time() + timeout_seconds
+        self._outbox.send_message(
+            [holder],
+            BroadcastRequest(topic),
+            TrafficAccount.CONSENSUS,
+            on_refused=functools.partial(self._handle_refused_request, announcement),
+            reply_bytes=self.bodies.estimate_proposal_bytes() if topic.kind == Kind.PROPOSE else 0,
+        )
+        self._schedule_request(announcement, timeout_seconds)
+
+    def _handle_refused_request(self, announcement: Announcement, holder: int) -> None:
+        self._sources.unanswered_nodes.discard(holder)
+        if (missing := self._missing.get(announcement)) and not self._is_superseded(announcement):
+            missing.asked_nodes.discard(holder)

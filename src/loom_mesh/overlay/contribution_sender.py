@@ -52,13 +52,18 @@ class ContributionSender:
         route: Route,
         silent_nodes: MutableSet[int],
         get_contribution: Callable[[], tuple[Contribution, int]],
-        send: Callable[[Contribution, Sequence[int]], None],
+        send: Callable[[Contribution, Sequence[int], Callable[[int], None]], None],
         view: int,
         is_persistent: bool,
+        refusal_delay_seconds: float,
     ) -> None:
-        """`get_contribution` returns the latest one with its signer count. `silent_nodes` outlasts the topic."""
+        """`get_contribution` returns the latest one with its signer count. `silent_nodes` outlasts the topic.
+
+        A first copy that the budget has refused is tried again after `refusal_delay_seconds`.
+        """
         self._timers, self._route, self._silent_nodes = Timers(clock), route, silent_nodes
-        self._get_contribution, self._send = get_contribution, send
+        self._get_contribution, self._send_copies = get_contribution, send
+        self._refusal_delay_seconds = refusal_delay_seconds
         self._send_numbers: Counter[int] = Counter()  # By aggregator, that of the latest sending.
         self._unanswered_counts: Counter[int] = Counter()
         self._acknowledged_signer_counts: Counter[int] = Counter()
@@ -107,6 +112,22 @@ class ContributionSender:
         """The new process of `node_id` lacks what the old one has acknowledged."""
         if self._acknowledged_signer_counts.pop(node_id, None) is not None:
             self._send_retry([node_id], 1)
+
+    def _send(self, contribution: Contribution, receivers: Sequence[int]) -> None:
+        on_refused = self._handle_refused_retry if contribution.needs_acknowledgement else self._handle_refused_copy
+        self._send_copies(contribution, receivers, on_refused)
+
+    def _handle_refused_retry(self, node_id: int) -> None:
+        """`node_id` was not asked, so it is not silent. Failover would only fill further windows."""
+        self._unanswered_counts -= Counter([node_id])
+
+    def _handle_refused_copy(self, node_id: int) -> None:
+        def repeat_copy() -> None:
+            contribution, signer_count = self._get_contribution()
+            if self._acknowledged_signer_counts[node_id] < signer_count:
+                self._send(contribution, [node_id])
+
+        self._timers.schedule(("refused", node_id), self._refusal_delay_seconds, repeat_copy)
 
     def _list_receivers(self) -> Sequence[int]:
         self._route = extend_route(self._route, self._silent_nodes)
@@ -173,11 +194,10 @@ class ContributionSender:
     def _send_retry(self, aggregators: Sequence[int], max_count: int) -> None:
         if not self._timers.is_closed:
             contribution, signer_count = self._get_contribution()
-            needs_acknowledgement = self._is_persistent or self._route.max_failover_count > 0
             receivers = [node for node in aggregators if self._acknowledged_signer_counts[node] < signer_count]
             receivers.sort(key=self._send_numbers.__getitem__)
             # Few candidates may be running, so suspects get only one copy while another receiver is left.
             receivers = [*receivers[:1], *sorted(receivers[1:], key=self._route.suspects.__contains__)][:max_count]
             self._send_numbers |= Counter(dict.fromkeys(receivers, max(self._send_numbers.values(), default=0) + 1))
-            self._unanswered_counts.update(receivers if needs_acknowledgement else ())
-            self._send(replace(contribution, needs_acknowledgement=needs_acknowledgement), receivers)
+            self._unanswered_counts.update(receivers if self._is_persistent else ())
+            self._send(replace(contribution, needs_acknowledgement=self._is_persistent), receivers)

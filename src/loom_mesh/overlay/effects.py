@@ -50,6 +50,7 @@ class SendMessage(Effect):
     tag: Hashable
     is_charged: bool = False  # The sender has charged `account` already.
     on_refused: Callable[[Any], object] | None = None  # Receives each of `receivers` whose copy was refused.
+    reply_bytes: int = 0  # `account` also reserves these for the reply.
 
 
 @dataclass(frozen=True)
@@ -139,10 +140,11 @@ class Outbox:
         priority: Priority = Priority.CONTROL,
         tag: Hashable = None,
         on_refused: Callable[[int], object] | None = None,
+        reply_bytes: int = 0,
     ) -> None:
         """The core skips this node's own id."""
         if receivers := tuple(dict.fromkeys(node_ids)):
-            self.emit(SendMessage(receivers, message, account, priority, tag, on_refused=on_refused))
+            self.emit(SendMessage(receivers, message, account, priority, tag, False, on_refused, reply_bytes))
 
     def send_to_peer(
         self,
