@@ -73,9 +73,14 @@ def test_withheld_inputs_raise_an_alarm_and_ban_nobody(monkeypatch):
     monkeypatch.setattr(merge_auditor, "MIN_UNSERVED_BLOCK_COUNT", 3)  # The same share of a deadline.
     simulation = create_simulation({})
     members = capture_first_merger(simulation, "forge_merge_and_withhold")
-    assert simulation.run_until(lambda: get_state(simulation).audits.dropped_count, 3000)
-    earlier_cases = simulation.monitor.chain[get_state(simulation).epoch - 1].state.audits.pending
-    assert {case.members for case in earlier_cases if case.draw_count == audit_cases.MAX_DRAW_COUNT} == {members}
+    assert simulation.run_until(lambda: get_state(simulation).audits.dropped_count >= 3, 3000)
+    chain = simulation.monitor.chain
+    for epoch in range(1, get_state(simulation).epoch):
+        before, after = chain[epoch].state.audits, chain[epoch + 1].state.audits
+        remaining = {(case.epoch, case.role) for case in after.pending}
+        ended = [case for case in before.pending if (case.epoch, case.role) not in remaining]
+        attacks = [case for case in ended if case.members == members and case.epoch >= ATTACK_EPOCH]
+        assert after.dropped_count - before.dropped_count == len(attacks)
     assert get_state(simulation).banned == {}
     honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
     assert simulation.run_until(lambda: honest_core.get_status().dropped_audit_count)

@@ -48,6 +48,7 @@ def format_metrics(status: NodeStatus, state: ChainState) -> str:
         ("credited_updates_total", status.credit, "Updates credited to this node."),
         ("pending_audits", status.pending_audit_count, "Audits without a verdict."),
         ("passed_audits_total", state.audits.passed_count, "Audits that confirmed an update."),
+        ("abandoned_audits_total", state.audits.abandoned_count, "Audits that ended without a verdict or an alarm."),
         ("audit_alarms", len(status.audit_alarm_epochs) + status.dropped_audit_count, "Failed and dropped audits."),
     ]
     lines = ["# HELP loom_phase 1 for the current phase of this node.", "# TYPE loom_phase gauge"]

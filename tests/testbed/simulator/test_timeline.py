@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.cli.main import main
+from loom_mesh.learning.hyperparameters import count_shared_sequences
 from loom_mesh.testbed.hosts import HostTable
 from loom_mesh.testbed.scenario import CpuConfig, Scenario
 from loom_mesh.testbed.simulator.report import create_report
@@ -163,4 +164,7 @@ def test_report_compares_the_merged_tokens_with_the_roofline_of_the_processors()
     assert simulation.run_to_epoch(10)
     report = create_report(simulation)
     assert report.roofline_tokens_per_second == pytest.approx(100 * report.group_count)
-    assert 0.9 < report.merged_tokens_per_second / report.roofline_tokens_per_second <= 1
+    config, settings = simulation.genesis.config, simulation.monitor.latest_state.assignments[0].settings
+    shared_count = count_shared_sequences(config.model, config.training)  # Each of the first epochs has a shared batch.
+    roofline = (1 - shared_count / settings.sequence_count) * report.roofline_tokens_per_second
+    assert 0.9 < report.merged_tokens_per_second / roofline <= 1
