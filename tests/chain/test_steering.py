@@ -261,3 +261,13 @@ def test_change_fails_if_its_block_also_holds_an_earlier_one(chain):
     body = tuple(create_steering(chain, ChangeTraining(sequence_count=count)) for count in (3, 4))
     first, second = (explain_failed_change(parent, body, chain.append_block(*body), item) for item in body)
     assert first is None and "another change took number=1" in second
+
+
+@pytest.mark.parametrize(("final_epoch", "has_cooled_down"), [(None, True), (110, True), (200, False), (0, False)])
+def test_extension_of_the_run_moves_its_cooldown(create_chain, final_epoch, has_cooled_down):
+    chain = create_chain(final_epoch=120)
+    model, training = chain.genesis.config.model, replace(chain.genesis.config.training, cooldown_end_epoch=100)
+    settings = (
+        chain.append_block(create_steering(chain, ChangeTraining(final_epoch=final_epoch))).assignments[-1].settings
+    )
+    assert (compute_rate_share(model, training, settings, 105) < 0.1) == has_cooled_down
