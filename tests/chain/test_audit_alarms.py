@@ -186,3 +186,10 @@ def test_group_that_leaves_after_the_reports_does_not_end_its_alarm(start_case):
     report_until_it_counts(chain, advance_to_next_draw(chain).auditors[0])
     remove_nodes(chain, get_case(chain).members)
     assert report_until_the_end(chain) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the merging group stores the inputs of a merge")
+def test_withheld_inputs_raise_an_alarm_although_the_whole_group_leaves(start_case):
+    chain = start_case(is_merge, **LARGE_GROUPS)
+    remove_nodes(chain, get_case(chain).members)
+    assert report_until_the_end(chain) == (1, 0)
