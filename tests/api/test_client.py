@@ -1,4 +1,5 @@
 import contextlib
+import copy
 import gc
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -131,3 +132,18 @@ def test_files_of_an_offloaded_model_last_as_long_as_the_model(stored_chain, sta
     del model
     gc.collect()
     assert not path.parent.exists()
+
+
+def test_threads_share_a_client(stored_chain, start_api, monkeypatch):
+    client, fetch_entry = MeshClient(start_api(stored_chain), stored_chain.run_id), RemoteNode.fetch_entry
+    barrier = threading.Barrier(2)
+
+    def fetch_together(node, epoch):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait(1)
+        return fetch_entry(node, epoch)
+
+    monkeypatch.setattr(RemoteNode, "fetch_entry", fetch_together)
+    with ThreadPoolExecutor(2) as executor:
+        assert [item.epoch for item in executor.map(client.fetch_checkpoint, (5, 6))] == [5, 6]
+    assert copy.copy(client).fetch_checkpoint().epoch == 6

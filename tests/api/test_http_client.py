@@ -126,3 +126,16 @@ def test_retry_after_holds_for_all_stores_of_a_mirror(server):
         with pytest.raises(DataUnavailableError, match="429"):
             store.read_range("file", 0, 1)
     assert len(server.requests) == 1
+
+
+def test_error_of_a_proxy_is_retried_for_a_limited_time_but_not_that_of_a_node(server, monkeypatch):
+    delays = []
+    monkeypatch.setattr(http_client, "time", SimpleNamespace(monotonic=lambda: sum(delays), sleep=delays.append))
+    server.responses = [(503, {}, b"<html>"), (200, {}, b"body"), (503, {}, b'{"error": "ask another node"}')]
+    assert read_body(server.url) == b"body"
+    with pytest.raises(http_client.MissingDataError):
+        read_body(server.url)
+    server.responses = [(502, {}, b"")] * 20
+    with pytest.raises(ApiError, match="502"):
+        read_body(server.url)
+    assert sum(delays) == 1 + http_client.GATEWAY_TIMEOUT_SECONDS

@@ -484,3 +484,20 @@ def test_distant_old_weights_come_from_a_source_without_their_deltas(stored_chai
     follower.archive.layout.snapshot_bytes = 0
     assert request_route(follower, "/v1/checkpoints/3/weights") == serialize_weights(stored_chain, stored_chain.tips[3])
     assert not has_delta(follower, stored_chain, 1)
+
+
+def test_new_entries_do_not_shorten_the_time_for_slow_weights(
+    create_stored_chain, start_api, open_observer, clock, slow_routes
+):
+    chain = create_stored_chain(snapshot_interval_epochs=1).append_epochs(2)
+    follower = open_observer(chain, *(urls := [start_api(chain) for _ in range(2)]))
+    slow_routes.update({(url, "/weights"): (3 * follower._get_download_seconds(), False) for url in urls})
+    for _ in range(4):  # The sources time out in turn, and then the observer skips to other weights.
+        for source in follower.sources:
+            follower.poll_source(source)
+        for _ in range(3):
+            follower.advance_tip()
+        if follower.tip.state.epoch:
+            break
+        chain.append_epochs(follower.archive.layout.segment_epochs + 1)
+    assert follower.tip.state.epoch

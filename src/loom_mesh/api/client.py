@@ -5,6 +5,7 @@ Only the status and the losses are unverified.
 
 import contextlib
 import tempfile
+import threading
 import weakref
 from collections.abc import Mapping
 from pathlib import Path
@@ -30,7 +31,7 @@ from loom_mesh.learning.model_config import split_llama_tensors
 
 
 class MeshClient:
-    """A light client. It raises ChainError for data that fails a check.
+    """A light client. It raises ChainError for data that fails a check. Threads may share it.
 
     Keys that have left the registry can sign a false history. `trusted_checkpoint`, a recent epoch and its hash from
     a source that the caller trusts, excludes a history that forks before it.
@@ -46,13 +47,20 @@ class MeshClient:
         trusted_checkpoint: tuple[int, str] | None = None,
         training_data: DataLocations = None,
     ) -> None:
-        self._training_data = training_data
+        self._training_data, self._lock = training_data, threading.RLock()  # The reader's verified state is mutable.
         self._node, self._reader = RemoteNode(url), open_remote_run(url)
         self.genesis, self._header = self._reader.genesis, self._reader.header
         self._check_run_id(self._header.run_id.hex(), run_id)
         if trusted_checkpoint:
             self._reader.trust_checkpoint((trusted_checkpoint[0], bytes.fromhex(trusted_checkpoint[1])))
             self._reader.verify_epoch(0)  # This checks the trusted checkpoint.
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy for another process gets its own lock."""
+        return self.__dict__ | {"_lock": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state, _lock=threading.RLock())
 
     def get_config(self) -> dict[str, Any]:
         """Return the verified configuration of the genesis, without the changes that `loom steer` has made since."""
@@ -72,21 +80,24 @@ class MeshClient:
 
     def fetch_checkpoint(self, epoch: int | None = None) -> CheckpointView:
         """Return a verified checkpoint, by default the node's latest, which never precedes a verified one."""
-        if epoch is None:
-            epoch = max(self._reader.read_latest_epoch(), self._reader.verified_epoch)
-            # The node may have continued in a successor, whose epochs count from 0 again.
-            served_run_id = fetch_json(self._node.url, "/v1/checkpoints/0", CheckpointView).hash
-            self._check_run_id(served_run_id, self._header.run_id.hex())
-        if epoch < 0:
+        if epoch is not None and epoch < 0:
             raise ValueError(f"{epoch=} must not be negative")
-        if (entry := self._reader.verify_epoch(epoch)) is None:
+        with self._lock:
+            if epoch is None:
+                epoch = max(self._reader.read_latest_epoch(), self._reader.verified_epoch)
+                # The node may have continued in a successor, whose epochs count from 0 again.
+                served_run_id = fetch_json(self._node.url, "/v1/checkpoints/0", CheckpointView).hash
+                self._check_run_id(served_run_id, self._header.run_id.hex())
+            entry = self._reader.verify_epoch(epoch)
+        if entry is None:
             return CheckpointView(0, self._header.run_id.hex())
         return msgspec.structs.replace(describe_entry(entry), entry=None)
 
     def fetch_credits(self) -> CreditsView:
         """Return the credit ledger of the latest verified state."""
-        epoch = self.fetch_checkpoint().epoch
-        return CreditsView(epoch, self._reader.verify_credits(epoch))
+        with self._lock:
+            epoch = self.fetch_checkpoint().epoch
+            return CreditsView(epoch, self._reader.verify_credits(epoch))
 
     def download_weights(self, path: str | Path, epoch: int | None = None) -> CheckpointView:
         """Stream a checkpoint to a safetensors file, which appears only if it matches the block's `weights_root`.

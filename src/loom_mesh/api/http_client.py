@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 DEFAULT_TIMEOUT_SECONDS = 30.0
 MAX_JSON_BYTES = 32 << 20
 MAX_REDIRECT_COUNT = 5
+GATEWAY_TIMEOUT_SECONDS = 10.0  # After that, the node behind the proxy has probably stopped.
 _READ_CHUNK_BYTES = 2**20
 _MAX_ERROR_BYTES = 1024
 _RETRY_INTERVAL_SECONDS = 1.0
@@ -49,11 +50,16 @@ class NodeBusyError(ApiError):
     """The node has too many requests, is catching up, or is still restoring the requested data."""
 
 
+class GatewayError(ApiError):
+    """A proxy in front of the node reports a temporary failure, as its rate limit does."""
+
+
 class DeadlineError(ApiError):
     """The time of `limit_request_time` has passed."""
 
 
 _DEADLINE = ContextVar("deadline", default=math.inf)
+_GATEWAY_STATUSES = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT)
 _ERROR_TYPES: dict[int, type[ApiError]] = {
     HTTPStatus.NOT_FOUND: MissingDataError,
     HTTPStatus.SERVICE_UNAVAILABLE: MissingDataError,
@@ -72,15 +78,20 @@ def limit_request_time(seconds: float) -> Iterator[None]:
 
 
 def stream_response(url: str, path: str, max_bytes: int, timeout_seconds: float) -> Iterator[bytes]:
-    """Like `send_request`, but repeat the request to a busy node for up to `timeout_seconds`."""
+    """Like `send_request`, but repeat the request to a busy node or proxy for up to `timeout_seconds`."""
     deadline, warning_time = time.monotonic() + timeout_seconds, time.monotonic() + _WARNING_INTERVAL_SECONDS
+    gateway_deadline = math.inf  # From the first of consecutive errors of a proxy.
     while True:
         try:
             yield from send_request(url, path, max_bytes, timeout_seconds)
             return
-        except NodeBusyError as error:
+        except (NodeBusyError, GatewayError) as error:
+            is_gateway_error = isinstance(error, GatewayError)
+            gateway_deadline = (
+                min(gateway_deadline, time.monotonic() + GATEWAY_TIMEOUT_SECONDS) if is_gateway_error else math.inf
+            )
             delay_seconds = max(_RETRY_INTERVAL_SECONDS, error.retry_after_seconds)
-            if time.monotonic() + delay_seconds > deadline:
+            if time.monotonic() + delay_seconds > min(deadline, gateway_deadline):
                 raise
             if time.monotonic() + delay_seconds > _DEADLINE.get():
                 raise DeadlineError(str(error)) from None
@@ -179,13 +190,15 @@ def _resolve_redirect(url: str, location: str) -> str:
 
 
 def _create_status_error(response: urllib3.BaseHTTPResponse, has_query: bool) -> ApiError:
-    reason = ""
-    if has_query:  # The server's text may quote it.
-        reason = " for a URL with a query"
-    else:
-        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, KeyError, urllib3.exceptions.HTTPError):
-            reason = f", {msgspec.json.decode(response.read(_MAX_ERROR_BYTES), type=dict[str, str])['error']!r}"
-    error_type = NodeBusyError if "Retry-After" in response.headers else _ERROR_TYPES.get(response.status, ApiError)
+    node_message, error_type = None, _ERROR_TYPES.get(response.status, ApiError)
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, KeyError, urllib3.exceptions.HTTPError):
+        node_message = msgspec.json.decode(response.read(_MAX_ERROR_BYTES), type=dict[str, str])["error"]
+    if "Retry-After" in response.headers:
+        error_type = NodeBusyError
+    elif node_message is None and response.status in _GATEWAY_STATUSES:
+        error_type = GatewayError
+    # The server's text may quote the query.
+    reason = " for a URL with a query" if has_query else "" if node_message is None else f", {node_message!r}"
     error = error_type(f"status {response.status}{reason}")
     error.is_temporary = error_type is NodeBusyError or is_temporary_status(response.status)
     error.retry_after_seconds = read_retry_after(response)

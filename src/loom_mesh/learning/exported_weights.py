@@ -3,7 +3,8 @@
 import contextlib
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Generator, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,8 @@ from loom_mesh.learning.model_config import ModelConfig, split_llama_tensors
 from loom_mesh.learning.weights import MAX_WEIGHT
 
 _RANGE_BYTES = 16 << 20
+_MIN_RANGE_BYTES = 1 << 16
+_RANGE_SECONDS = 2.0  # Ranges grow while they take less time.
 _MAX_HEADER_BYTES = 4 << 20
 _DOWNLOAD_RETRY_COUNT = 2  # After a wrong hash. It is small, because a mirror may hold another file of gigabytes.
 _FLOAT_TYPES = ("F32", "F16", "BF16")
@@ -54,22 +57,31 @@ class WeightsSource:
         return weights
 
     def _fetch_file(self, cleanup: contextlib.ExitStack) -> Path:
-        """Return the path of a verified copy."""
+        """Return the path of a verified copy. Each range comes from the mirror that is expected to finish first."""
         errors = []
-        for store in self._stores:
+        remaining_seconds = {self._read_location(store, cleanup): 0.0 for store in self._stores}
+        while remaining_seconds:
+            download = min(remaining_seconds, key=remaining_seconds.__getitem__)
             try:
-                if not is_url(store.location):
-                    return self._verify_file(store, Path(store.location, WEIGHTS_FILE_NAME))
-                directory = self._cache_directory or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-                for _ in range(_DOWNLOAD_RETRY_COUNT):
-                    with contextlib.suppress(DataError):
-                        return self._download_file(store, directory)
-                return self._download_file(store, directory)
+                remaining_seconds[download] = next(download)
+            except StopIteration as end:
+                return Path(end.value)
             except (OSError, DataError) as error:
                 errors.append(error)
+                del remaining_seconds[download]
         raise combine_errors(errors)
 
-    def _download_file(self, store: ReplicatedStore, directory: Path) -> Path:
+    def _read_location(self, store: ReplicatedStore, cleanup: contextlib.ExitStack) -> Generator[float, None, Path]:
+        """Yield the expected remaining seconds after each range."""
+        if not is_url(store.location):
+            return self._verify_file(store, Path(store.location, WEIGHTS_FILE_NAME))
+        directory = self._cache_directory or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        for _ in range(_DOWNLOAD_RETRY_COUNT):
+            with contextlib.suppress(DataError):
+                return (yield from self._download_file(store, directory))
+        return (yield from self._download_file(store, directory))
+
+    def _download_file(self, store: ReplicatedStore, directory: Path) -> Generator[float, None, Path]:
         """Only the whole file has a hash, so each mirror has a partial file of its own."""
 
         def read_range(offset: int, length: int) -> FileRange:
@@ -81,9 +93,15 @@ class WeightsSource:
         if file_size > max_bytes:
             raise DataError(f"{store.location}/{WEIGHTS_FILE_NAME} has {file_size=}; the model allows {max_bytes=}")
         directory.mkdir(exist_ok=True)
-        with (partial_path := path.with_suffix(f".{self._stores.index(store)}")).open("ab") as target:
-            for offset in range(target.tell(), file_size, _RANGE_BYTES):
-                target.write(read_range(offset, _RANGE_BYTES).content)
+        (partial_path := path.with_suffix(f".{self._stores.index(store)}")).touch()
+        offset, length = partial_path.stat().st_size, min(_MIN_RANGE_BYTES, _RANGE_BYTES)
+        while offset < file_size:
+            start_time = time.monotonic()
+            with partial_path.open("ab") as target:
+                target.write(read_range(offset, length).content)
+            offset, seconds = offset + length, time.monotonic() - start_time
+            yield seconds * max(0, file_size - offset) / length
+            length = min(2 * length if seconds < _RANGE_SECONDS else max(length // 2, _MIN_RANGE_BYTES), _RANGE_BYTES)
         try:
             self._verify_file(store, partial_path).replace(path)
         finally:

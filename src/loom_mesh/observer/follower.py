@@ -106,8 +106,8 @@ class Follower:
         with self._report_local_errors():
             with source.measure_download(), self._tip_timeout.limit_download(source, self._get_download_seconds()):
                 replica.advance_chain(source, claimed_epoch)
-                self._tip_timeout.record_progress()
-                if self.tip is not tip:  # A valid entry may still have an invalid delta.
+                if self.tip is not tip:  # A valid entry may still have an invalid delta, or need slow weights.
+                    self._tip_timeout.record_progress()
                     source.downloads.record_success()
                     self._local_error = None
                     self._record_advance(tip, was_caught_up, claimed_epoch)

@@ -9,6 +9,7 @@ import socket
 import threading
 import tracemalloc
 import types
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -590,3 +591,20 @@ def test_corrupt_download_of_the_initial_weights_is_repeated(mirror):
 def test_mirror_of_steered_data_does_not_hide_a_directory_source(mirror, tmp_path):
     config = pin_data_config(DataConfig("directory", str(tmp_path)))
     assert open_dataset(config, 256, [mirror.url, str(tmp_path)]).content_hash == config.content_hash
+
+
+def test_slow_first_mirror_does_not_delay_the_initial_weights(mirror, config, monkeypatch):
+    model, path = MODEL_PRESETS["tiny"], mirror.data_directory / "model.safetensors"
+    write_weights_file(split_llama_tensors(model, initialize_weights(model, 0)), path)
+    slow_url, slow_lengths = f"{mirror.url}/slow", []
+
+    def read_range(store, file_name, offset, length):
+        if store.location == slow_url:
+            slow_lengths.append(length)
+        return file_store.DirectoryStore(str(mirror.data_directory)).read_range(file_name, offset, length)
+
+    monkeypatch.setattr(file_store.HttpStore, "read_range", read_range)
+    monkeypatch.setattr(exported_weights, "time", SimpleNamespace(monotonic=lambda: sum(slow_lengths) / 12_000))
+    config = msgspec.structs.replace(config, location=slow_url, mirrors=(mirror.url,))
+    exported_weights.load_exported_weights(model, config, hash_weights_file(path))
+    assert sum(slow_lengths) < path.stat().st_size / 2
