@@ -138,3 +138,11 @@ def test_omitted_result_is_pending_until_its_residual_is_cleared(chain):
 
     assert is_pending() and is_pending()
     assert not all(is_pending() for _ in range(MAX_OMITTED_EPOCHS))
+
+
+def test_omitted_task_has_a_proof_although_its_period_gets_no_receipt(request, chain):
+    node_id = chain.append_block(omitted_groups=[0]).assignments[0].groups[0][0]
+    append_blocks(chain, 30)
+    reason = "only a receipt supplies the commitment of an omitted task"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert chain.is_accepted(create_proof(chain, node_id, 5))
