@@ -74,4 +74,4 @@ Bodies did not delay the votes. Although 50 to 99% of the nodes requested a part
 After the kill of a tenth, a mean node received 9.6 kB of operations and sent 4.4 kB of repairs (R). Counting the headers would end that, but steady churn and credit already need 82% of such a quota (C),
 and no run was left to test it. With 400 forgers, 41 of the 158 proofs of a false result in those full bodies banned nobody, nearly all because they had just expired (R).
 A leader checked them against its finalized state, which is older than the block's parent. It now omits those that expire before its block, which frees their bytes; no large run has measured that.
-Evidence that finds no room for eight blocks still expires. Sending the oldest first was not built: relays under overload would prefer evidence that expires on its way.
+Evidence [now lasts up to 128 blocks](bugs/credit-expires-in-full-bodies.md), not eight. Sending the oldest first was not built: relays under overload would prefer evidence that expires on its way.

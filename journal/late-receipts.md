@@ -85,7 +85,7 @@ A proof had the lowest priority. With 12 nodes whose bodies stayed full of prese
 My first version matched a proof to a row by its window. Windows overlap, so two proofs that were already applied kept both positions, and 108 of 110 provers got nothing. A proof must now open the row's commitment.
 
 **Limit.** 48 full bodies hold 96 such proofs, or 192 among 4,000 nodes. Attackers that compute their tasks and delay their own proofs compete for them, with one proof per task.
-A larger share would let them displace joins. Closing this needs a rule of the chain: a visit must not count while the bodies are full. The tests are in `membership/test_expiring_operations.py`.
+A larger share would let them displace joins. [A later rule of the chain](bugs/credit-expires-in-full-bodies.md) closed this. The tests are in `membership/test_expiring_operations.py`.
 
 ## What remains
 

@@ -21,6 +21,8 @@ some nodes all deltas while `loom plan` printed the mean. A node's draws now alt
 the third column in that time, and the average node must send as much: the last column. The brief's uplinks have 20 Mbit/s, and
 also carry the exchange and each newcomer's weights. Up to 1,000 nodes, no design can thus keep `f + 1` full copies to the end of the
 run, even without the cap. At 4,000 it would take 70% of every uplink, where repair is guaranteed 5% and otherwise gets idle time.
+A larger share for repair cannot close that (calculated): each node also receives the delta, 2.6 MB in 17 s or 1.2 Mbit/s, and each newcomer 4.3 GB of weights, or 2.9 Mbit/s.
+That makes 18.1 Mbit/s per node. The hostile tenth need send nothing, so honest uplinks would carry 20.1 of their 20, before any sketch, vote or header.
 A leaver that waited for `f + 1` holders could wait forever, so it still waits for 22. Erasure codes store fewer copies, not more.
 
 **Tests.** In `tests/sync/test_repair.py`: `test_deltas_of_a_long_run_are_assigned_to_over_a_third_of_the_nodes`,
