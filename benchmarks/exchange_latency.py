@@ -33,7 +33,15 @@ from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
 from loom_mesh.node.role_bytes import count_role_bytes
 from loom_mesh.node.trainer import MAX_UNCONDITIONAL_BACKLOG
-from loom_mesh.overlay.effects import CancelMessages, Outbox, RecordEvent, SendMessage, StartTimer, SubmitJob
+from loom_mesh.overlay.effects import (
+    CancelMessages,
+    Outbox,
+    RecordEvent,
+    SendMessage,
+    StartTimer,
+    SubmitJob,
+    WriteValues,
+)
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.timing import Timing, count_phase_hops
 from loom_mesh.testbed.simulator.mesh import Mesh
@@ -115,6 +123,8 @@ class ModelledNode:
                     self._send_message(effect)
                 case SubmitJob():
                     self.call_later(0.02, functools.partial(effect.on_done, self.model.run_merge(effect.job)))
+                case WriteValues() if effect.on_synced:
+                    self.call_later(0, effect.on_synced)
                 case CancelMessages(tag):
                     self._queue = sorted(item for item in self._queue if item[3] != tag)
                 case RecordEvent(name, fields):
