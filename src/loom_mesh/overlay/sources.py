@@ -44,6 +44,7 @@ class Sources:
         self._demotions: dict[Stream, _Demotion] = {}  # Of the planned parent.
         self._omission_counts: Counter[Stream] = Counter()
         self._sent_modes: dict[int, tuple[DeliveryMode, DeliveryMode]] = {}
+        self._unsent_nodes: set[int] = set()  # The budget has refused their subscriptions.
         self.nodes: list[int] = []
         self.unanswered_nodes: set[int] = set()  # They have delivered nothing since a request.
         self.has_proven_source = False  # One has delivered in the previous epoch.
@@ -184,8 +185,11 @@ class Sources:
         nodes = [
             node for node in (*self.nodes, *self._sent_modes) if self._sent_modes.get(node) != self._get_modes(node)
         ]
-        for node_id in dict.fromkeys([*nodes, *renewed_nodes]):
+        for node_id in dict.fromkeys([*nodes, *renewed_nodes, *sorted(self._unsent_nodes)]):
+            self._unsent_nodes.discard(node_id)
             mode, operation_mode = self._get_modes(node_id)
             subscription = BroadcastSubscription(mode, self._local.state.epoch + 1, operation_mode)
-            self._outbox.send_message([node_id], subscription, TrafficAccount.CONSENSUS)
+            self._outbox.send_message(
+                [node_id], subscription, TrafficAccount.CONSENSUS, on_refused=self._unsent_nodes.add
+            )
         self._sent_modes = {node_id: self._get_modes(node_id) for node_id in self.nodes}
