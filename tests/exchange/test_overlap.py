@@ -95,7 +95,12 @@ def test_late_sketch_that_only_one_member_sends_fails_no_view(monkeypatch):
     assert [simulation.monitor.chain[epoch].entry.certificate.topic.index for epoch in delays] == [0] * len(delays)
 
 
-def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock():
+@pytest.mark.parametrize("is_reserve_short", [False, True])
+def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock(
+    monkeypatch, is_reserve_short
+):
+    """With a short reserve for failed views, all sketches three blocks ahead wait for the lock."""
+    monkeypatch.setattr(Exchange, "_is_view_reserve_short", lambda _: is_reserve_short)
     simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
     times = defaultdict(dict)
     for time, host_index, name, fields in simulation.monitor.records.events:
@@ -108,7 +113,7 @@ def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after
         if times["released", epoch - 1][index] >= window_start_time:
             assert times["locked", epoch - 2].get(index, 0) <= release_time
         is_early.append(release_time < times["locked", epoch - 2].get(index, 0))
-    assert statistics.fmean(is_early) > 0.5
+    assert not any(is_early) if is_reserve_short else statistics.fmean(is_early) > 0.5
 
 
 def test_merger_without_bytes_for_optional_uploads_receives_sketches_three_blocks_ahead(monkeypatch):

@@ -91,6 +91,8 @@ class Node(Outbox):
         match message:
             case ChunkRequest():
                 self.server.handle_request(sender, message)
+            case ChunkLease(is_confirmation=True):
+                self.resolver.handle_confirmation(sender, message)
             case ChunkLease():
                 self.server.add_lease(sender, message, 0)
             case _:
@@ -202,6 +204,43 @@ def test_one_lease_serves_many_chunks(scheduler, create_node):
     node, parent = create_node(), create_node()
     run_stream(scheduler, node, parent, [parent], range(2 * MAX_LEASE_LENGTH))
     assert node.sent_counts == {ChunkLease: 2}
+
+
+def run_blocks(scheduler, node, parent, substitutes, block_count):
+    """No chunk is due before the last block. Return whether chunk 0 is then pushed."""
+    key = ChunkKey(0, 0)
+    node.resolver.expect_chunk(key, CHUNK_BYTES, parent.key, functools.partial(node.accept_chunk, key))
+    for _ in range(block_count):
+        scheduler.advance_time(10)
+        node.resolver.repeat_leases(
+            lambda _, excluded: next((item.key for item in substitutes if item.key not in excluded), None)
+        )
+    for holder in (parent, *substitutes):
+        holder.accept_chunk(key, None, create_chunk(key))
+    scheduler.advance_time(10)
+    return key in node.chunks
+
+
+@pytest.mark.parametrize(("loss_seconds", "lease_count"), [(0, 1), (5, 2)])
+def test_lease_is_repeated_until_it_is_confirmed(scheduler, create_node, loss_seconds, lease_count):
+    node, parent = create_node(rewrite=lambda item: scheduler.now >= loss_seconds and item), create_node()
+    assert run_blocks(scheduler, node, parent, [create_node()], 4)
+    assert (node.sent_counts, node.resolver.get_parent(0)) == ({ChunkLease: lease_count}, parent.key)
+
+
+def test_silent_parent_is_replaced_before_its_chunk_is_due(scheduler, create_node):
+    node, parent, full_holder, holder = (create_node() for _ in range(4))
+    parent.rewrite = lambda _: None
+    full_holder.server.add_lease = lambda peer, lease, rank: full_holder.server.refuse_lease(peer, lease)
+    assert run_blocks(scheduler, node, parent, [full_holder, holder], 4)
+    assert (node.sent_counts[ChunkRequest], node.resolver.get_parent(0)) == (0, holder.key)
+
+
+def test_restarted_parent_gets_the_lease_again(scheduler, create_node):
+    node, parent = create_node(), create_node()
+    node.clock.call_later(5, parent.server._leases.clear)
+    node.clock.call_later(6, lambda: node.resolver.handle_peer_restart(parent.key))
+    assert run_blocks(scheduler, node, parent, [], 1)
 
 
 def test_push_without_credit_leaves_soon_after_the_grant(scheduler, create_node):

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 
 import msgspec
 
@@ -62,11 +62,11 @@ class Channel:
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
         self.has_failed_view = False  # Since then.
+        self.latest_epoch_seconds = math.inf  # Infinite if that block lacks a delta, so that it measured no exchange.
         self._start_epoch = local.state.epoch  # Of this process.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
-        self.deadline_factor = 1.0
         self.repair_bytes = 0
         self._window_start_bytes = 0  # Of `server.sent_data_bytes`.
         self._max_upload_bytes = 0  # Of a usual window. Beyond them, failed views get more room.
@@ -99,6 +99,12 @@ class Channel:
         return min(samples[-1 - (len(samples) > 2)], max_seconds)
 
     @property
+    def empty_block_count(self) -> int:
+        """The latest consecutive blocks that had a task and lack a delta."""
+        flags = (item.assignment.has_task and not any(item.commitments) for item in reversed(self.local.state.recent))
+        return sum(itertools.takewhile(bool, flags))
+
+    @property
     def max_wait_seconds(self) -> float:
         """How long an epoch can wait before the public nodes cannot afford its exchange."""
         state = self.local.state
@@ -121,7 +127,10 @@ class Channel:
 
     def is_overdue(self) -> bool:
         """Half of the healthy epochs outlast the usual one, and the next delta travels in their last seconds."""
-        return self._transport.budget.is_overdue and (self.has_failed_view or self._is_epoch_long())
+        return self._transport.budget.is_overdue and self.is_epoch_slow()
+
+    def is_epoch_slow(self) -> bool:
+        return self.has_failed_view or self._is_epoch_long()
 
     def _is_epoch_long(self) -> bool:
         return self.outbox.time() - self.finalization_time > OVERDUE_EPOCH_FACTOR * self.local.timing.epoch_seconds
@@ -198,11 +207,21 @@ class Channel:
         """A newcomer, or a node whose reachability has changed in this era, starts with one of its backups."""
         parent, tree = route.tree.parents.get(self.node_id), route.tree
         if parent is not None and self.peers.needs_substitute(route, parent):
-            parent = self.peers.select_substitute(tree, parent, self._is_merge_input(route.key.stream))
+            substitute = self.peers.select_substitute(tree, parent, self._is_merge_input(route.key.stream))
+            parent = parent if substitute is None else substitute
         if (parent is None or not self.peers.can_reach(parent)) and self.node_id not in tree.sources:
             backups = self.peers.list_backups(route)
             parent = backups[route.key.stream // 2 % len(backups)] if backups else None
         self.resolver.expect_chunk(route.key, route.max_bytes, parent, accept)
+
+    def repeat_leases(self) -> None:
+        self.resolver.repeat_leases(self._select_parent)
+
+    def _select_parent(self, stream: int, excluded: Set[int]) -> int | None:
+        route = self._routes[stream]
+        if (parent := route.tree.parents.get(self.node_id)) is None:
+            return next((node for node in self.peers.list_backups(route) if node not in excluded), None)
+        return self.peers.select_substitute(route.tree, parent, self._is_merge_input(stream), excluded)
 
     def fetch_chunk(
         self,

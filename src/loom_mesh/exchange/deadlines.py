@@ -9,8 +9,10 @@ import math
 from collections.abc import Collection
 
 from loom_mesh.chain.epoch_records import Assignment
+from loom_mesh.chain.pace import get_pace_seconds
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT
 from loom_mesh.exchange.channel import MIN_WAIT_TASKS, Channel
+from loom_mesh.overlay.timing import HOP_BYTES, PROPAGATION_SECONDS
 
 MIN_PROMPT_OMISSION_GROUP_COUNT = 8  # With fewer groups, one that a block has omitted is awaited once more.
 TASKS_PER_PENDING_SHARE = 3  # Waiting pays in proportion to the updates that are at stake.
@@ -22,6 +24,8 @@ PLANNED_EPOCH_TASKS = 1.1  # A group is on time if the epoch lasts at most this 
 MAX_PLAN_ERROR = 1.5  # Beyond this factor, the measured task duration replaces the planned one.
 MIN_GRACE_HOPS = 4  # Nodes finalize a block at different times.
 MAX_EARLY_MISSING_SHARE = 1 / 4
+MIN_EMPTY_WAIT_PACES = 3  # For links that are slower than planned.
+DEADLINE_GROWTH = 1.25  # Per empty block. The state has only `RECENT_EPOCH_COUNT` blocks, which bounds it.
 
 
 class Deadlines:
@@ -38,12 +42,40 @@ class Deadlines:
 
     def estimate_stage_seconds(self, outputs: range) -> float:
         """The `outputs` of a merge may have waited for their own inputs."""
-        return self._channel.deadline_factor * (self._get_stage(outputs) + 1) * self.estimate_transfer_seconds()
+        return self._get_growth_factor() * (self._get_stage(outputs) + 1) * self.estimate_transfer_seconds()
+
+    def _get_growth_factor(self) -> float:
+        """A restart explains `pipeline_depth` empty blocks. Further ones show that the waits may be too short."""
+        return DEADLINE_GROWTH ** max(0, self._channel.empty_block_count - self._channel.local.config.pipeline_depth)
 
     def estimate_idle_seconds(self) -> float:
-        """Return the time without activity after which no part of the delta is expected."""
+        """Return the time without activity after which no further part of the delta is expected."""
         outputs = self._topology.delta_outputs
         return self._estimate_task_seconds(outputs) + self.estimate_stage_seconds(outputs)
+
+    def compute_empty_deadline(self) -> float:
+        """Return when a node that holds no part of the delta stops waiting for an epoch with sized tasks.
+
+        No node votes for an empty block earlier, so all must agree on it. It therefore ignores the measured hops and
+        the progress of the exchange, and covers the longest waits of all stages.
+        """
+        local, round_count = self._channel.local, self._topology.round_count
+        byte_count = (STAGE_WAIT_HOPS + 1) * (HOP_BYTES + len(local.state.registry) / 8)
+        byte_count += self._assignment.era.exchange.delta_inbound_bytes
+        stage_seconds = (STAGE_WAIT_HOPS + 1) * PROPAGATION_SECONDS + byte_count / local.plan.uplink_bytes_per_second
+        task_seconds = self._get_task_seconds()
+        seconds = self._limit_wait((1 + TASKS_PER_PENDING_SHARE / 2) * task_seconds)
+        seconds += (round_count / 2 + (round_count > 0)) * task_seconds + (round_count + 1) * stage_seconds
+        seconds = max(seconds, MIN_EMPTY_WAIT_PACES * get_pace_seconds(local.state))
+        return self._channel.finalization_time + self._get_growth_factor() * seconds
+
+    def _get_task_seconds(self) -> float:
+        """All nodes share the planned duration. The shortest sample includes the fewest waits of a slow epoch."""
+        channel, planned_seconds = self._channel, self._assignment.task_seconds
+        if not planned_seconds:
+            return channel.task_seconds
+        measured_seconds = min(channel.task_samples, default=channel.local.timing.task_seconds)
+        return max(planned_seconds, measured_seconds / MAX_PLAN_ERROR)
 
     def is_pending(self, output: int) -> bool:
         """Return whether `output` is a sketch whose repair should wait, because its group may still train.
@@ -79,15 +111,15 @@ class Deadlines:
         channel, stage, stage_seconds = self._channel, self._get_stage(outputs), self.estimate_stage_seconds(outputs)
         block_time, lead = channel.finalization_time, self._assignment.epoch - channel.local.state.epoch
         if self.is_late_minority(outputs, missing) and (lead <= 1 or self._may_merge_early(outputs, missing)):
-            transfer_seconds = USUAL_TRANSFER_SHARE * stage_seconds
+            transfer_seconds = stage_seconds * (1 if self._is_network_slow() else USUAL_TRANSFER_SHARE)
             merge_time = block_time + self._estimate_grace_seconds(outputs, max(1, lead))
-            if lead > 1:  # Senders may have deferred the input until that block.
+            if lead > 1 or self._is_network_slow():  # Senders may have deferred the input until that block.
                 progress_time = max(progress_time, block_time)
             return max(merge_time + transfer_seconds * (stage > 0), progress_time + transfer_seconds)
         if lead > 1:  # Senders may have deferred the input.
             return math.inf
         if stage:  # The mergers have waited for tasks since then, and their receivers must not repeat that wait.
-            start_time = min(start_time, self.start_time, block_time + channel.task_seconds)
+            start_time = min(start_time, self.start_time, block_time + self._get_task_seconds())
         task_deadline = max(start_time, block_time) + self._estimate_task_seconds(outputs)
         return max(task_deadline, max(progress_time, block_time) + stage_seconds)
 
@@ -104,13 +136,19 @@ class Deadlines:
         """With two rounds, a merge is due before the previous block. Full windows would explain `missing` inputs."""
         channel, is_merge = self._channel, outputs != self._topology.delta_outputs
         is_few = len(missing) <= max(1, MAX_EARLY_MISSING_SHARE * len(outputs))
-        return is_merge and is_few and channel.is_in_window(self._assignment.epoch) and channel.has_room(0)
+        is_funded = channel.is_in_window(self._assignment.epoch) and channel.has_room(0) and not channel.is_epoch_slow()
+        return is_merge and is_few and is_funded
+
+    def _is_network_slow(self) -> bool:
+        """After an epoch that outlasted the tasks, a missing input is probably in transit, and would split votes."""
+        return (
+            self._topology.round_count > 0
+            and self._channel.latest_epoch_seconds > MAX_PLAN_ERROR * self._get_task_seconds()
+        )
 
     def _estimate_grace_seconds(self, outputs: range, lead: int) -> float:
         """Return the time from the block `lead` epochs earlier until the mergers omit a minority of the sketches."""
-        channel, topology, timing = self._channel, self._topology, self._channel.local.timing
-        measured_seconds = min(channel.task_samples, default=channel.task_seconds)  # The same in a late group.
-        task_seconds = max(self._assignment.task_seconds, measured_seconds / MAX_PLAN_ERROR)
+        topology, timing, task_seconds = self._topology, self._channel.local.timing, self._get_task_seconds()
         pending_share = len(set(self._list_pending_groups(outputs))) / topology.group_count
         extra_seconds = max(SIZED_TASKS_PER_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)
         planned_seconds = max(0, lead * PLANNED_EPOCH_TASKS * task_seconds - self._estimate_remaining_seconds())
@@ -127,7 +165,7 @@ class Deadlines:
 
         A group of the previous block had finished that task before the block was final, so it needs one more.
         """
-        pending, task_seconds = self._list_pending_groups(outputs), self._channel.task_seconds
+        pending, task_seconds = self._list_pending_groups(outputs), self._get_task_seconds()
         pending_share = len(pending) / len(self._list_sketches(outputs))
         if all(map(self._is_failing, set(pending))):
             return pending_share * task_seconds
@@ -135,8 +173,7 @@ class Deadlines:
         return self._get_stage(outputs) / 2 * task_seconds + self._limit_wait(wait_seconds)
 
     def _limit_wait(self, seconds: float) -> float:
-        task_seconds = max(self._channel.task_seconds, self._assignment.task_seconds)
-        return min(seconds, max(MIN_WAIT_TASKS * task_seconds, self._channel.max_wait_seconds))
+        return min(seconds, max(MIN_WAIT_TASKS * self._get_task_seconds(), self._channel.max_wait_seconds))
 
     def _get_stage(self, outputs: range) -> int:
         return self._topology.get_stage(self._topology.get_role(outputs[0]))
@@ -157,7 +194,12 @@ class Deadlines:
         ]
 
     def _is_failing(self, role: int) -> bool:
-        """Return whether the latest blocks lack the output of `role`, and no remedy is expected to apply yet."""
+        """Return whether the latest blocks lack the output of `role`, and no remedy is expected to apply yet.
+
+        An empty block lacks every role's output, so it is no evidence against any of them.
+        """
+        if self._channel.empty_block_count:
+            return False
         state, assignment, group_count = self._channel.local.state, self._assignment, self._topology.group_count
         latest, min_count = state.assignments[-1], 1 + (group_count < MIN_PROMPT_OMISSION_GROUP_COUNT)
         if latest.era.start_epoch != assignment.era.start_epoch:
@@ -167,7 +209,6 @@ class Deadlines:
             miss_count = state.merger_miss_counts.get(merge, 0)
             return is_replaced or (assignment.epoch == state.epoch + 1 and miss_count >= min_count)
         start_epoch = assignment.residual_start_epochs[role]
-        is_reset_pending = latest.residual_start_epochs[role] > start_epoch
         # One slice carries the commitment, so a block that lacks it may have merged the group in other slices.
         if not (role in state.omitting_leaders or latest.residual_start_epochs[role] > state.epoch - min_count):
             return False
@@ -176,7 +217,7 @@ class Deadlines:
         min_count = 2 if assignment.task_seconds else min_count  # The wait for a sized task is short.
         epochs = range(start_epoch, assignment.epoch + 1)  # A later era may have fewer groups.
         blocks = [item.commitments for item in state.recent[-min_count:] if item.assignment.epoch in epochs]
-        return sum(not block[role] and (is_reset_pending or any(block)) for block in blocks) == min_count
+        return sum(not block[role] and any(block) for block in blocks) == min_count
 
     def _is_omitted_lately(self, group: int, block_count: int) -> bool:
         """Return whether the latest `block_count` blocks of this era merged only other groups, despite any reset."""

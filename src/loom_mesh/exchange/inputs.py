@@ -60,6 +60,10 @@ class InputSet:
             for other in self._missing.keys() - self._unlikely_outputs:
                 if arrived_share >= PENDING_ARRIVAL_SHARE or not self._may_wait_for_parent(other):
                     self.expect_output(other, statistics.median_high(self._source_times))
+        elif route.key.index == channel.local.state.epoch + 1:  # Several parents may have failed, and the block waits.
+            for other in self._missing.keys() - self._unlikely_outputs:
+                if not self._deadlines.is_pending(other):
+                    self.expect_output(other, now)
         self.start_deadline()
 
     def _may_wait_for_parent(self, output: int) -> bool:

@@ -1,6 +1,7 @@
 """The peers that a node uses where the schedule gives it no usable parent: substitutes and backups."""
 
 import functools
+import itertools
 import math
 import random
 from collections.abc import Callable, Sequence, Set
@@ -68,7 +69,9 @@ class PeerSelector:
         is_spared = is_output_stream(route.key.stream) and parent in self.spared_nodes
         return is_spared or parent not in self._local.state.registry
 
-    def select_substitute(self, tree: Tree, parent: int, is_merge_input: bool) -> int:
+    def select_substitute(
+        self, tree: Tree, parent: int, is_merge_input: bool, excluded: Set[int] = frozenset()
+    ) -> int | None:
         """Return a node that is scheduled before this one, so that substitutes form no cycle.
 
         A relay's is as early as `parent`. A leaf also takes later ones, which have more bytes to spare.
@@ -79,10 +82,8 @@ class PeerSelector:
         nodes = [node for node, time in tree.arrival_times.items() if time <= max_time]
         sample = filter(self.can_reach, map(nodes.__getitem__, _sample_indices(self.node_id, len(nodes))))
         registry, spared_nodes = self._local.state.registry, self.spared_nodes
-        return next(
-            (node for node in sample if node in registry and node not in spared_nodes and not self.is_slow(node)),
-            parent,
-        )
+        usable = (node for node in sample if node in registry and node not in spared_nodes and node not in excluded)
+        return next(itertools.filterfalse(self.is_slow, usable), None)
 
     def select_peers(self, nodes: Sequence[int], count: int) -> list[int]:
         """Return `count` of the `nodes` that this node can reach. Equal `nodes` give equal peers while those work."""

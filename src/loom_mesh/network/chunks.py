@@ -31,11 +31,15 @@ class ChunkRequest(Record, frozen=True, tag=50):
     action: ChunkAction
 
 
-class ChunkLease(Record, frozen=True, tag=51):
-    """A standing request for `length` consecutive indices from `key`. It replaces the end of an earlier lease."""
+class ChunkLease(Record, frozen=True, omit_defaults=True, tag=51):
+    """A standing request for `length` consecutive indices from `key`. It replaces the end of an earlier lease.
+
+    A holder that accepts it returns it with `is_confirmation`.
+    """
 
     key: ChunkKey
     length: Annotated[int, Meta(ge=0, le=MAX_LEASE_LENGTH)]
+    is_confirmation: bool = False
 
 
 class ChunkStatus(Record, frozen=True, tag=52):

@@ -8,6 +8,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from loom_mesh.chain.assignment import NO_RESULTS, claims_no_delta
 from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.checkpoints import Tip, adopt_weights, apply_manifest
 from loom_mesh.chain.records import (
@@ -120,6 +121,9 @@ class BlockAssembler:
         signature = b""
         versions, manifest = (b"", ()) if is_empty else self._get_held_delta()
         if has_leader(view):
+            exchange = self._exchange
+            if view >= FIRST_EMPTY_VIEW and exchange and exchange.assignment.has_task and not exchange.has_result():
+                versions = NO_RESULTS
             body = self._provide_body(self._epoch, view)
             signature = self._local.key.sign_message(build_beacon_message(self._local.run_id, self._epoch))
         block = self._create_block(view, signature, body, versions, manifest)
@@ -210,9 +214,9 @@ class BlockAssembler:
     ) -> bool:
         """In view 0, a leader may leave out only parts that have missed their deadline here too.
 
-        The same holds for an empty delta before `FIRST_EMPTY_VIEW`, since it resets every residual.
+        The same holds for a block that claims that no delta exists, since it resets every residual.
         """
-        is_exempt = target.is_tolerated or block.view >= (1 if named else FIRST_EMPTY_VIEW)
+        is_exempt = target.is_tolerated or (block.view > 0 if named else not claims_no_delta(block))
         omitted = {} if named is None or is_exempt else exchange.list_omitted_outputs(named)
         if named is None or any(omitted.values()):
             if named is not None:  # If the view has not ended after this delay, too few nodes refused.

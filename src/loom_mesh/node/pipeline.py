@@ -16,6 +16,7 @@ from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.node.trainer import TaskFinished
 from loom_mesh.overlay.bodies import BodyCompleted
+from loom_mesh.overlay.peers import PeerRestarted
 from loom_mesh.overlay.timers import Timers
 
 SUBMISSION_HOPS = 6  # By then a new body has arrived, which shows what needs no repeat.
@@ -40,6 +41,7 @@ class Pipeline:
         effects.subscribe(WriteVoteLog, self._write_vote_log)
         effects.subscribe(ViewEntered, lambda effect: self._membership.handle_view(effect.view))
         effects.subscribe(ViewEntered, lambda effect: self._exchange.handle_view(effect.view))
+        effects.subscribe(PeerRestarted, self._exchange.handle_peer_restart)
         effects.subscribe(SubmitOperation, lambda effect: self._membership.submit_operations([effect.operation]))
 
     def open_epoch(self) -> None:

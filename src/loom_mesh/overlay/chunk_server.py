@@ -6,6 +6,8 @@ from collections import Counter, deque
 from collections.abc import Callable, Hashable, Iterator
 from typing import Generic, TypeVar
 
+from msgspec.structs import replace
+
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import (
     MAX_LEASE_LENGTH,
@@ -92,13 +94,21 @@ class ChunkServer(Generic[PeerId]):
         _, previous = leases.get(peer, (rank, []))
         earlier_indices = [index for index in previous if index < first][-MAX_LEASE_LENGTH:]
         leases[peer] = rank, [*earlier_indices, *range(first, first + lease.length)]
+        if lease.length:
+            self._answer_lease(peer, replace(lease, is_confirmation=True))
         indices = (index for index in range(first, first + lease.length) if index not in previous)
         for key in (ChunkKey(stream, index) for index in indices):
             if (data := self._read_chunk(peer, key)) is not None:
                 self._send_reply(peer, Chunk(key, data), self._get_reply_priority(peer, key))
 
     def refuse_lease(self, peer: PeerId, lease: ChunkLease) -> None:
-        self._send_reply(peer, ChunkStatus(lease.key, False), Priority.CONTROL)
+        self._answer_lease(peer, ChunkStatus(lease.key, False))
+
+    def _answer_lease(self, peer: PeerId, answer: ChunkLease | ChunkStatus) -> None:
+        """The limits on the uploads of the chunk do not apply, since silence would make `peer` replace this node."""
+        if self._served_bytes[peer] < self.max_peer_bytes:
+            self._served_bytes[peer] += STATUS_BYTES
+            self._outbox.send_to_peer(self._get_peer(peer), answer, TrafficAccount.BLOCK_DATA, Priority.CONTROL)
 
     def expire_leases(self, first_index: int) -> None:
         """Drop the leases that end before `first_index`."""
