@@ -116,6 +116,20 @@ def test_paused_mesh_stops_once_its_nodes_report_that_they_leave():
     assert simulation.run_until(lambda: not any(host.is_running for host in simulation.hosts), 300)
 
 
+def test_leaver_that_restarts_in_a_paused_mesh_counts_as_staying():
+    simulation = start_mesh(6)
+    for host in simulation.hosts[:2]:
+        simulation.stop_process(host)
+    for host in simulation.hosts[2:5]:
+        simulation.request_leave(host)
+    simulation.advance_time(120)
+    simulation.restart_process(simulation.hosts[2], "intact")
+    simulation.advance_time(60)
+    simulation.request_leave(simulation.hosts[5])
+    simulation.advance_time(120)
+    assert all(host.is_running for host in simulation.hosts[2:])
+
+
 @pytest.mark.slow
 def test_last_public_node_stays_registered_and_resumes_a_restarted_mesh():
     simulation = start_mesh(8, public_count=2)

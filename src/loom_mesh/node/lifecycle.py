@@ -14,6 +14,7 @@ from loom_mesh.node.pipeline import Pipeline
 from loom_mesh.node.registrar import Registrar
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
+from loom_mesh.overlay.peers import PeerRestarted
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.catch_up.ledger import LedgerAdvanced
 from loom_mesh.sync.catch_up.weights import SnapshotLoaded
@@ -41,6 +42,7 @@ class Lifecycle:
         services.effects.subscribe(HandoverChanged, self._continue_departure)
         services.effects.subscribe(DepartureEnded, self._continue_departure)
         services.effects.subscribe(IntentReported, self._record_peer_intent)
+        services.effects.subscribe(PeerRestarted, self._forget_peer_intent)
         services.effects.subscribe(VotingEnded, lambda _: services.votes.stop_signing())
 
     def start(self) -> None:
@@ -68,6 +70,9 @@ class Lifecycle:
 
     def _record_peer_intent(self, effect: IntentReported) -> None:
         self._services.membership.record_peer_intent(effect.peer, effect.is_leaving)
+
+    def _forget_peer_intent(self, effect: PeerRestarted) -> None:
+        self._services.membership.record_peer_intent(effect.peer.transport_key, is_leaving=False)
 
     def _continue_departure(self, _: HandoverChanged | DepartureEnded) -> None:
         if reason := self._services.sync.explain_handover_wait():
