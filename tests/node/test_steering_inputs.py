@@ -72,3 +72,17 @@ def test_deleted_steering_file_is_no_longer_submitted(tmp_path):
     assert simulation.run_to_epoch(10)
     submit_file(1, last_epoch=20)
     assert core.tip.state.steering_count == 1
+
+
+def test_weights_of_a_second_adoption_stay_stored(create_stored_chain, tmp_path):
+    chain = create_stored_chain(snapshot_interval_epochs=1, audit_fraction=0.0).append_epochs(16)
+    first, second = (AdoptWeights(epoch, chain.archive.read_weights_root(epoch)) for epoch in (4, 2))
+    controls = replace(chain.tip.state.controls, adoption=first, adoption_epoch=6)
+    state = replace(chain.tip.state, controls=controls, pending_steering=(Steering(2, 0, second),))
+    core = Mock(
+        archive=chain.archive, environment=SimpleNamespace(learner=chain.learner), tip=SimpleNamespace(state=state)
+    )
+    assert 2 not in chain.archive.store.list_snapshots()
+    assert (
+        SteeringInputs(core, tmp_path / "steering.json")._store_weights(second) in chain.archive.store.list_snapshots()
+    )

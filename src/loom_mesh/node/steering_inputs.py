@@ -75,7 +75,8 @@ class SteeringInputs:
         archive, learner, epoch = self._core.archive, self._core.environment.learner, change.source_epoch
         try:
             checkpoint = obtain_adopted_checkpoint(archive, learner, change)
-            archive.write_snapshot(learner, Tip(replace(self._core.tip.state, epoch=epoch), checkpoint))
+            # Only the tip's own state tells which snapshots to retain, so this one must not prune.
+            archive.replace_snapshot(learner, Tip(replace(self._core.tip.state, epoch=epoch), checkpoint))
         except (OSError, ValueError, StorageError) as error:
             logger.warning("cannot get the weights of epoch %d, which the run will adopt: %s", epoch, error)
             return 0
