@@ -4,6 +4,7 @@ A quorum of nodes with outdated logs finalizes a second chain. So a log is valid
 the store, which may be the backup of a node that has voted since. Each use of a store leaves a new marker file in it.
 A second marker beside the store proves that a moved store has not been used at its old location.
 A marker's name holds the version of the latest log, which reveals a backup that was copied over the store in place.
+It also holds the store's name, which reveals that another store has been used under that name meanwhile.
 """
 
 import contextlib
@@ -178,7 +179,23 @@ def _is_original(directory: DataDirectory, store_path: Path, log: bytes | None) 
     origin = _read_origin(store_path)
     versions = [_parse_marker_name(path)[1] for path in _find_markers(directory, store_path)]
     is_current = bool(versions) and max(versions) <= _get_log_version(log)
-    return origin is not None and is_current and origin.public_key == _read_public_key(directory)
+    return (
+        origin is not None
+        and is_current
+        and origin.public_key == _read_public_key(directory)
+        and not _was_replaced(directory, store_path, origin, log)
+    )
+
+
+def _was_replaced(directory: DataDirectory, store_path: Path, origin: _LogOrigin, log: bytes | None) -> bool:
+    """A marker with an earlier version is of a restored backup. One without a version may hide any later log."""
+    markers = map(_parse_marker_name, directory.path.glob(f"{_MARKER_PREFIX}*"))
+    return any(
+        name != origin.marker_name
+        and name.endswith(f".{store_path.name}")
+        and not () < version <= _get_log_version(log)
+        for name, version in markers
+    )
 
 
 def _read_public_key(directory: DataDirectory) -> bytes:
@@ -190,7 +207,7 @@ def _read_origin(store_path: Path) -> _LogOrigin | None:
 
 
 def _write_origin(directory: DataDirectory, store_path: Path, log: bytes | None, has_key: bool = True) -> None:
-    name = _MARKER_PREFIX + secrets.token_hex(8)
+    name = f"{_MARKER_PREFIX}{secrets.token_hex(8)}.{store_path.name}"
     paths = [parent / _format_marker_name(name, log) for parent in (store_path, directory.path)]
     for path in paths:
         write_atomic_file(path, b"")
