@@ -38,6 +38,7 @@ from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file
 from loom_mesh.storage.interface import VOTE_LOG_KEY
 from loom_mesh.stored_runs.genesis_2 import released_run
+from loom_mesh.stored_runs.genesis_2.reader import Genesis2Reader
 from loom_mesh.stored_runs.genesis_2.records import Attendance, LedgerEntry
 
 ALL_RUNS = pytest.mark.parametrize("directory", ["direct_exchange", "gossip_rounds", "one_group"], indirect=True)
@@ -230,3 +231,17 @@ def test_verify_replays_an_overflow(directory, run_loom):
     result = run_loom("verify --device numpy", directory.path)
     assert result.exit_status == 0 and "12 certificates" in result.stdout, result.stderr
     assert run_loom("export --device numpy --epoch 3 --output-directory model", directory.path).exit_status == 0
+
+
+def test_weights_of_a_diverged_run_are_saturated(directory, run_loom, monkeypatch, caplog):
+    load_weights = Genesis2Reader.load_weights
+
+    def load_diverged_weights(*arguments):
+        result = load_weights(*arguments)
+        weights = {name: item.copy() for name, item in result.weights.items()}
+        next(iter(weights.values())).flat[:2] = 1.8e9, float("nan")
+        return result._replace(weights=weights)
+
+    monkeypatch.setattr(Genesis2Reader, "load_weights", load_diverged_weights)
+    assert (result := run_loom("migrate --device numpy", directory.path)).exit_status == 0, result.stderr
+    assert "2 weights are limited" in caplog.text

@@ -1,6 +1,9 @@
 """The inheritance of a run of genesis version 2, whose learner has another optimizer state."""
 
+import logging
+
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from loom_mesh.chain.config import MeshConfig, RunConfig
@@ -11,9 +14,12 @@ from loom_mesh.crypto.signatures import SIGNATURE_BYTES
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.learning.training_config import TrainingConfig
+from loom_mesh.learning.weights import MAX_WEIGHT
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.stored_runs.genesis_2.reader import Genesis2Reader
 from loom_mesh.stored_runs.interface import ProgressTracker, ReplayOptions
+
+logger = logging.getLogger(__name__)
 
 # The other settings of version 2 tuned its learner, and mean something else to the current one.
 _KEPT_TRAINING_FIELDS = ("seed", "local_step_count", "sequences_per_step", "learning_rate_scale", "micro_batch_size")
@@ -52,9 +58,11 @@ class Genesis2Source:
         track_progress: ProgressTracker,
         may_restore: bool,
     ) -> Checkpoint:
-        return learner.create_checkpoint(
-            self._reader.load_weights(predecessor.epoch, options, track_progress).weights, 0
-        )
+        weights = self._reader.load_weights(predecessor.epoch, options, track_progress).weights
+        if count := sum(int(np.count_nonzero(~(np.abs(item) <= MAX_WEIGHT))) for item in weights.values()):
+            logger.warning("the old run has diverged: %d weights are limited to MAX_WEIGHT=%s", count, MAX_WEIGHT)
+            weights = {name: np.nan_to_num(item).clip(-MAX_WEIGHT, MAX_WEIGHT) for name, item in weights.items()}
+        return learner.create_checkpoint(weights, 0)
 
     def find_weights_epoch(self, options: ReplayOptions) -> int:
         """A node of this version stored each entry together with its delta."""
