@@ -25,3 +25,9 @@ crash before the chain counts their first miss, it waits for their return (stric
 its heartbeats were three epochs old. After a restart of all nodes, both became founders, and all seven were registered in the successor within 35 s.
 
 **Tests.** `tests/node/test_upgrade_watcher.py`, the tests of misses in `tests/chain/test_steering.py`, and `test_successor_without_a_quorum_of_founders_asks_for_action`.
+
+## Why fresh signatures do not close the gap
+
+A fresh quorum of founders could sign the activation. That moves the window, and does not close it: founders that crash just after signing look the same
+to the chain as those that do not. With six of seven ready and two crashed, four keys run the new protocol. Counting the unready node as a founder would pass the test,
+but that node cannot vote. Only requiring every node to be ready closes the gap, and then one volunteer blocks the upgrade. This is an argument, not a measurement.

@@ -16,7 +16,7 @@ from loom_mesh.chain.records import (
     Verdict,
     hash_public_key,
 )
-from loom_mesh.chain.steering import build_steering_message
+from loom_mesh.chain.steering import build_steering_message, explain_missing_founders
 from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change, explain_futile_schedule
 from loom_mesh.learning.hyperparameters import compute_rate_share
 
@@ -271,3 +271,23 @@ def test_extension_of_the_run_moves_its_cooldown(create_chain, final_epoch, has_
         chain.append_block(create_steering(chain, ChangeTraining(final_epoch=final_epoch))).assignments[-1].settings
     )
     assert (compute_rate_share(model, training, settings, 105) < 0.1) == has_cooled_down
+
+
+def test_banned_node_of_the_smallest_registry_does_not_delay_an_upgrade(create_chain):
+    chain = create_chain(4)
+    chain.append_block(create_steering(chain, RemoveKey(hash_public_key(chain.keys[3].public_key))))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5) for node_id in range(3)))
+    assert chain.append_block(create_steering(chain, Upgrade(5, "9.1"))).upgrade and 3 in chain.state.registry
+
+
+def test_upgrade_waits_for_the_weights_of_a_scheduled_adoption(create_chain):
+    chain = create_chain(8)
+    for _ in range(8):
+        chain.append_block()
+    chain.append_block(create_steering(chain, AdoptWeights(8, bytes(32)), epoch=1000))
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5) for node_id in range(8)))
+    chain.append_block(create_steering(chain, upgrade := Upgrade(5, "9.1")))
+    assert "the adoption of epoch 8" in explain_missing_founders(chain.state, upgrade)
+    assert not chain.append_block().upgrade
+    chain.append_block(*(chain.create_presence(node_id, protocol_version=5, prepared_epoch=8) for node_id in range(7)))
+    assert chain.append_block().upgrade

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.admission import create_invitation, create_ticket, verify_admission
 from loom_mesh.chain.reachability import PUBLIC
-from loom_mesh.chain.records import Identity
+from loom_mesh.chain.records import Identity, Upgrade
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.admit import list_ticket_peers
 from loom_mesh.cli.data_locations import store_data_locations
@@ -34,6 +34,7 @@ from loom_mesh.node.identity import bind_store, read_genesis
 from loom_mesh.node.known_mesh import KnownMesh, _add_checksum
 from loom_mesh.node.network_setup import NetworkState
 from loom_mesh.storage.interface import VOTE_LOG_KEY
+from tests.cli.test_upgraded_genesis import create_steering
 
 MIGRATE = "migrate --device numpy"
 
@@ -158,9 +159,10 @@ def test_node_follows_after_the_data_of_the_old_run_is_gone(run_loom, create_sto
 def test_invitation_of_the_retired_run_starts_the_successor(run_loom, follower):
     files = read_run_files(argparse.Namespace(ticket=None, genesis=None, run_id=None), follower)
     run_id, key = files.genesis.predecessor.run_id, NodeKey(bytes(32))
-    line = InvitationLine(run_id, create_invitation(run_id, key, bytes(32), 9), key.public_key, 2, bytes(32), None, "")
+    peers = PeerList(((key.transport_key, ("127.0.0.1", 9)),))
+    line = InvitationLine(run_id, create_invitation(run_id, key, bytes(32), 9), key.public_key, 2, bytes(32), peers, "")
     redeemed = redeem_invitation(line, key, files)
-    assert redeemed._replace(ticket=None) == files
+    assert redeemed._replace(ticket=None) == files._replace(peers=PeerList(peers.entries + files.peers.entries))
     assert (redeemed.ticket.run_id, redeemed.ticket.trusted_epoch) == (files.genesis.run_id, 0)
 
 
@@ -405,3 +407,56 @@ def test_successor_follows_a_store_that_is_a_junction(run_loom, monkeypatch):
         assert "in use by another node" in run_loom(f"{MIGRATE} copy").stderr
     shutil.rmtree(target)
     assert run_loom("node --device numpy").exit_status == 0 and target.is_dir()
+
+
+def test_founder_of_a_started_successor_follows_one_that_replaces_it(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    founder = DataDirectory(shutil.copytree(chain.directory.path, Path("founder")))
+    write_json(Path("0.json"), chain.append_epochs(1).genesis.members[0])
+    for path in (founder.path, chain.directory.path):
+        assert run_loom(MIGRATE, path, "--members", "0.json").exit_status == 0
+    with founder.open_store() as store:
+        store.write_batch({"latest_epoch": msgspec.msgpack.encode(3)})
+    result = run_loom(f"{MIGRATE} founder --genesis", chain.directory.genesis_path)
+    assert result.exit_status == 2 and "finalized 3 epochs" in result.stderr and "--discard-later" in result.stderr
+    assert (
+        run_loom(f"{MIGRATE} founder --discard-later-epochs --genesis", chain.directory.genesis_path).exit_status == 0
+    )
+    assert read_genesis(founder) == read_genesis(chain.directory)
+
+
+@pytest.mark.parametrize("has_all_founders", [False, True])
+def test_few_founders_do_not_inherit_a_pending_upgrade(run_loom, create_stored_chain, has_all_founders):
+    chain = create_stored_chain()
+    chain.append_epoch(body=(create_steering(chain, Upgrade(99, "9.1")),))
+    paths = [Path(f"{index}.json") for index in range(4 if has_all_founders else 1)]
+    for path, member in zip(paths, chain.genesis.members, strict=False):
+        write_json(path, member)
+    result = run_loom(MIGRATE, chain.directory.path, "--members", *paths)
+    assert len(read_genesis(chain.directory).inherited_state.pending_steering) == has_all_founders
+    for text in (result.stdout, run_loom("steer show", chain.directory.path).stdout):
+        assert ("Withdrawn change 1" in text) != has_all_founders
+
+
+def test_configured_minimum_task_duration_takes_effect(run_loom, create_stored_chain):
+    chain = create_stored_chain().append_epochs(1)
+    config = Path("run.toml").read_text().replace("local_step_count = 2\nsequences_per_step = 2\n", "")
+    Path("run.toml").write_text(config + "min_task_seconds = 5\n")
+    assert run_loom(f"{MIGRATE} --config run.toml", chain.directory.path).exit_status == 0
+    assert read_genesis(chain.directory).config.mesh.min_task_seconds == 5
+
+
+def test_configured_settings_are_tuned_for_all_members_although_few_are_founders(run_loom, create_stored_chain):
+    config = (
+        Path("run.toml").read_text().replace("payload_bytes = 2000\n", "").replace("group_count = 1", "group_count = 8")
+    )
+    chain, configs = create_stored_chain(expected_node_count=500).append_epochs(1), []
+    write_json(Path("0.json"), chain.genesis.members[0])
+    for name, extra_setting in (("implicit", ""), ("explicit", "expected_node_count = 500\n")):
+        Path("run.toml").write_text(config + extra_setting)
+        directory = DataDirectory(shutil.copytree(chain.directory.path, Path(name)))
+        assert (result := run_loom(f"{MIGRATE} {name} --config run.toml --members 0.json")).exit_status == 0, (
+            result.stderr
+        )
+        configs.append(read_genesis(directory).config)
+    assert configs[0] == configs[1]

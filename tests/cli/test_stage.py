@@ -8,7 +8,8 @@ import pytest
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.records import Upgrade
 from loom_mesh.cli import node
-from loom_mesh.node.data_directory import DataDirectory
+from loom_mesh.cli.files import write_json
+from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 from loom_mesh.node.releases import ActiveRelease, Release, read_staged_release, write_release_file
 from loom_mesh.node.upgrade_watcher import explain_upgrade
 
@@ -77,3 +78,13 @@ def test_old_command_starts_the_active_release_or_says_what_to_install(run_loom,
 def test_notice_names_the_release_to_stage_if_another_protocol_is_staged():
     notice = explain_upgrade(Upgrade(4, "9.1"), Release("loom", "9.2", 5), has_ended=False)
     assert "install loom-mesh 9.1" in notice and "only release 9.2 (protocol 5) is staged" in notice
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_release_stages_itself_for_a_node_of_an_earlier_protocol(run_loom, is_running):
+    if is_running:
+        write_json(DIRECTORY.runtime_info_path, RuntimeInfo(1, "", None, "", "", PROTOCOL_VERSION - 1))
+    else:
+        DIRECTORY.genesis_path.write_text('{"version": 5}')
+    assert run_loom("stage", create_executable("same", PROTOCOL_VERSION)).exit_status == 0
+    assert read_staged_release(DIRECTORY).protocol_version == PROTOCOL_VERSION

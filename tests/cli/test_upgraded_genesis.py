@@ -1,17 +1,21 @@
 """The last block of an upgraded run determines its successor, and no peer can forge the proofs of either."""
 
 import argparse
+import errno
 import shutil
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.audit_records import AuditCase, AuditState
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.records import (
     AdoptWeights,
     Aggregate,
     Certificate,
+    ChangeTraining,
     Kind,
     Presence,
     Profile,
@@ -24,9 +28,12 @@ from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.migration import upgrade
+from loom_mesh.cli.steering_changes import describe_withdrawn_steering
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
+from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.migration.upgrade import (
     OutdatedLedgerError,
     SuccessorStart,
@@ -40,22 +47,25 @@ from loom_mesh.node import first_start
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.key_file import create_key_file, read_key_file
+from loom_mesh.node.network_setup import read_network_state, store_port
 from loom_mesh.node.releases import ActiveRelease, Release, write_release_file
 from loom_mesh.node.upgrade_records import RecordKind, UpgradeRecords
 from loom_mesh.node.vote_store import create_initial_log
-from loom_mesh.storage.interface import VOTE_LOG_KEY
+from loom_mesh.storage.interface import VOTE_LOG_KEY, StorageError
 
 NAMES = ("ada", "bob", "cyd", "dee", "eve", "fay", "gus")
 
 
-def create_steering(chain, change):
-    steering = Steering(chain.tip.state.steering_count + 1, 0, change)
+def create_steering(chain, change, epoch=0):
+    steering = Steering(chain.tip.state.steering_count + 1, epoch, change)
     signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
     return replace(steering, signatures=((0, signature),))
 
 
-def create_presence(chain, node_id, protocol_version):
-    presence = Presence(node_id, chain.tip.state.epoch, b"", Profile(protocol_version=protocol_version))
+def create_presence(chain, node_id, protocol_version, prepared_epoch=0):
+    presence = Presence(
+        node_id, chain.tip.state.epoch, b"", Profile(protocol_version=protocol_version, prepared_epoch=prepared_epoch)
+    )
     message = build_operation_message(chain.genesis.run_id, presence)
     return replace(presence, signature=chain.keys[node_id].sign_message(message))
 
@@ -67,10 +77,10 @@ def encode_latest_block(chain, epoch=None):
 
 @pytest.fixture
 def ended_chain(create_stored_chain):
-    """An adoption is pending, node 0 is not ready, and node 1 withdraws its readiness in the last block."""
+    """An adoption is scheduled, node 0 is not ready, and node 1 withdraws its readiness in the last block."""
     chain = create_stored_chain(names=NAMES, audit_fraction=0.0).append_epochs(1)
-    chain.append_epoch(body=(create_steering(chain, AdoptWeights(1, chain.archive.read_weights_root(1))),))
-    presences = [create_presence(chain, node_id, 5) for node_id in range(1, len(NAMES))]
+    chain.append_epoch(body=(create_steering(chain, AdoptWeights(1, chain.archive.read_weights_root(1)), epoch=50),))
+    presences = [create_presence(chain, node_id, 5, prepared_epoch=1) for node_id in range(1, len(NAMES))]
     chain.append_epoch(body=(create_steering(chain, Upgrade(5, "9.1")), *presences))
     chain.append_epoch(body=(create_presence(chain, 1, 0),))
     return chain
@@ -85,7 +95,7 @@ def test_founders_are_the_nodes_that_the_last_block_counted(ended_chain):
     successor = derive_genesis(ended_chain)
     assert tuple(member.identity.name for member in successor.members) == NAMES[1:]
     assert successor.founder_addresses == ended_chain.genesis.founder_addresses
-    assert (successor.predecessor.adoption, successor.inherited_state.is_finished) == (None, False)
+    assert (successor.predecessor.adoption.source_epoch, successor.inherited_state.is_finished) == (1, False)
     assert derive_genesis(ended_chain).run_id == successor.run_id
 
 
@@ -164,3 +174,73 @@ def test_only_the_original_directory_of_a_founder_gets_a_vote_log_once(
     shutil.rmtree(directory.store_path)
     DataDirectory(directory.path, ended_chain.genesis.run_id).genesis_path.replace(directory.genesis_path)
     assert not has_log_after_upgrade(directory) and read_genesis(directory) == successor
+
+
+def derive_altered_genesis(chain, parent_fields=None, **state_fields):
+    last = verify_run_end(chain.archive.rules, encode_latest_block(chain))
+    parent, state = replace(last.parent, **parent_fields or {}), replace(last.state, **state_fields)
+    return derive_upgraded_genesis(chain.archive.rules, last._replace(parent=parent, state=state))
+
+
+def test_training_changes_advance_with_the_scheduled_adoption(ended_chain):
+    changes = [Steering(3 + index, epoch, ChangeTraining(is_paused=False)) for index, epoch in enumerate((60, 50, 20))]
+    successor = derive_altered_genesis(
+        ended_chain, pending_steering=(*ended_chain.tip.state.pending_steering, *changes)
+    )
+    assert [(item.number, item.epoch) for item in successor.inherited_state.pending_steering] == [
+        (5, 0),
+        (4, 0),
+        (3, 10),
+    ]
+    assert describe_withdrawn_steering(successor) == []
+
+
+def test_adoption_whose_weights_too_few_founders_hold_is_reported_as_withdrawn(ended_chain):
+    """Protocol 3 ends a run in that state."""
+    accounts = list(ended_chain.tips[-2].state.accounts)
+    accounts[1:3] = [replace(item, profile=replace(item.profile, prepared_epoch=0)) for item in accounts[1:3]]
+    successor = derive_altered_genesis(ended_chain, {"accounts": tuple(accounts)})
+    assert successor.predecessor.adoption is None
+    assert [label for label, _ in describe_withdrawn_steering(successor)] == ["Withdrawn change 1"]
+
+
+def test_audit_alarms_survive_every_later_successor(ended_chain):
+    audits = AuditState(alarms=(AuditCase(2, 2, 0, 1, (0,)),), dropped_count=3)
+    successor = derive_altered_genesis(ended_chain, audits=audits)
+    failed, withheld = successor.describe_inherited_alarms()
+    assert "epoch 2 failed replay" in failed and "3 sampled merges" in withheld and ended_chain.run_id in failed
+    later = inherit_current_run(successor, ChainRules(successor).create_initial_state())
+    assert later.predecessor.audit_alarms == successor.predecessor.audit_alarms
+    assert derive_genesis(ended_chain).describe_inherited_alarms() == []
+
+
+@pytest.fixture
+def handed_directory(ended_chain, monkeypatch):
+    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 5)
+    directory = ended_chain.directory
+    UpgradeRecords(directory, ended_chain.genesis.run_id).write_record(RecordKind.END, encode_latest_block(ended_chain))
+    prepare_takeover(ended_chain, 2)
+    return directory
+
+
+def test_successor_keeps_the_udp_port(handed_directory):
+    with handed_directory.open_store() as store:
+        store_port(store, 22123)
+    assert has_log_after_upgrade(handed_directory)
+    with handed_directory.open_store() as store:
+        assert read_network_state(store).port == 22123
+
+
+@pytest.mark.parametrize(
+    "error", [StorageError("full"), OSError(errno.ENOSPC, "full"), DataUnavailableError("outage", is_temporary=True)]
+)
+def test_upgrade_outlasts_a_full_disk_or_an_outage(handed_directory, monkeypatch, error):
+    commit_successor, reasons = upgrade.commit_successor, []
+
+    def end_fault(_):
+        reasons.append(handed_directory.pause_reason_path.read_text())
+        upgrade.commit_successor = commit_successor
+
+    monkeypatch.setattr(upgrade, "commit_successor", Mock(side_effect=error))
+    monkeypatch.setattr(upgrade, "time", Mock(sleep=end_fault))
+    assert has_log_after_upgrade(handed_directory) and str(error) in reasons[0]

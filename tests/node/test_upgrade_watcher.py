@@ -36,6 +36,12 @@ def create_ready_chain(create_stored_chain, epoch):
     return chain
 
 
+def create_peers():
+    addresses = [("127.0.0.1", 1)]
+    fetch_record = upgrade_records.fetch_record
+    return Mock(list_addresses=lambda: addresses, list_public_addresses=lambda: addresses, fetch_record=fetch_record)
+
+
 def create_watcher(chain, state=None):
     """The node is idle, and its writes are synchronous."""
     core = Mock(archive=chain.archive, tip=chain.tip, ledger=SimpleNamespace(state=state or chain.tip.state))
@@ -43,9 +49,7 @@ def create_watcher(chain, state=None):
     writer = SimpleNamespace(write_values=chain.archive.write_values, call_when_synced=lambda callback: callback())
     core.services.writer = writer
     core.services.votes = VoteStore(chain.archive, chain.keys[0].transport_key, writer, bytes)
-    endpoint = Mock(list_contacts=lambda: [b"peer"], find_contact_address=lambda _: ("127.0.0.1", 1))
-    endpoint.address_book.list_public_addresses = lambda _: []
-    return UpgradeWatcher(chain.directory, core, endpoint), core
+    return UpgradeWatcher(chain.directory, core, create_peers()), core
 
 
 @pytest.fixture
@@ -118,3 +122,13 @@ def test_only_an_unfinished_run_announces_a_pending_upgrade(stored_chain, is_fin
     stored_chain.append_epoch(body=(create_steering(stored_chain, Upgrade(5, "9.1")),))
     _, core = create_watcher(stored_chain, replace(stored_chain.tip.state, is_finished=is_finished))
     assert (core.services.reporter.upgrade_notice is None) == is_finished
+
+
+def test_stalled_node_learns_that_a_migration_has_continued_its_run(peer, create_stored_chain):
+    UpgradeRecords(peer.directory, peer.genesis.run_id).get_path(RecordKind.END).unlink()
+    watcher, core = create_watcher(create_ready_chain(create_stored_chain, 2))
+    for ancestor_run_ids in ((bytes(32),), (bytes(32), peer.genesis.run_id)):
+        peer.archive.rules = SimpleNamespace(genesis=SimpleNamespace(ancestor_run_ids=ancestor_run_ids))
+        assert not asyncio.run(watcher._try_hand_over())
+        watcher.announce_release()
+        assert ("loom migrate" in core.services.reporter.upgrade_notice) == (len(ancestor_run_ids) == 2)

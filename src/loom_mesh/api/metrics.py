@@ -49,7 +49,11 @@ def format_metrics(status: NodeStatus, state: ChainState) -> str:
         ("pending_audits", status.pending_audit_count, "Audits without a verdict."),
         ("passed_audits_total", state.audits.passed_count, "Audits that confirmed an update."),
         ("abandoned_audits_total", state.audits.abandoned_count, "Audits that ended without a verdict or an alarm."),
-        ("audit_alarms", len(status.audit_alarm_epochs) + status.dropped_audit_count, "Failed and dropped audits."),
+        (
+            "audit_alarms",
+            len((*status.audit_alarm_epochs, *status.inherited_audit_alarms)) + status.dropped_audit_count,
+            "Failed and dropped audits.",
+        ),
     ]
     lines = ["# HELP loom_phase 1 for the current phase of this node.", "# TYPE loom_phase gauge"]
     lines += [f'loom_phase{{phase="{phase}"}} {int(phase == status.phase)}' for phase in get_args(Phase)]

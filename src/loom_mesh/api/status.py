@@ -75,8 +75,9 @@ class NodeStatus(Struct, frozen=True):
     epoch_seconds: float = 0.0
     lacks_history: bool = False  # It has yet to fetch old epochs that it should hold.
     leave_wait_reason: str | None = None  # Why a node that was told to stop is still running.
-    dropped_audit_count: int = 0  # Sampled cases that no auditors replayed in time.
-    abandoned_audit_epochs: tuple[int, ...] = ()  # Of the latest sampled merges whose mergers left before a verdict.
+    dropped_audit_count: int = 0  # Sampled merges whose running mergers served no inputs to a jury.
+    abandoned_audit_epochs: tuple[int, ...] = ()  # Of the latest samples that ended without a verdict or such evidence.
+    inherited_audit_alarms: tuple[str, ...] = ()  # Of the runs that this one continues.
     first_listed_epoch: int | None = 1  # `credit_refusals` omits earlier epochs, and all if this is None.
     unknown_credit_epochs: list[int] = []  # A snapshot skipped the states that show whether they earned credit.
     is_leaving: bool = False
@@ -125,7 +126,7 @@ def describe_activity(status: NodeStatus) -> str:
             eta = "" if status.sync_eta_seconds is None else f", about {status.sync_eta_seconds:,.0f} s left"
             return f"syncing to epoch {status.sync_target_epoch}{eta}"
     if not status.has_task:
-        return "only voting, because the run is starting, is paused or settles its last credit"
+        return "only voting, because the run is starting, is paused or settles its last credit and audits"
     if status.group is None:
         return "waiting for a group; it votes meanwhile, but earns no credit"
     if status.idle_epoch_count > MAX_IDLE_EPOCH_COUNT:

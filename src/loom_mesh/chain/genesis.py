@@ -80,6 +80,23 @@ def create_default_inheritance(config: RunConfig, admission_key: bytes) -> Inher
     return InheritedState(Authority(admission_key, (admission_key,), 1), (controls,))
 
 
+class AuditAlarms(Struct, frozen=True, forbid_unknown_fields=True):
+    """The alarms that an earlier run has raised. They concern the inherited weights too."""
+
+    run_id: Digest
+    failed_epochs: tuple[Index, ...] = ()
+    withheld_count: Index = 0
+    unanswered_count: Index = 0  # Before genesis version 6, a slow auditor also caused such an alarm.
+
+    def describe_alarms(self) -> list[str]:
+        texts = [f"a merged update of epoch {epoch} failed replay" for epoch in self.failed_epochs]
+        texts += [f"the inputs of {self.withheld_count} sampled merges were withheld"] * bool(self.withheld_count)
+        texts += [f"{self.unanswered_count} sampled audits got no verdict"] * bool(self.unanswered_count)
+        return [
+            f"in an earlier run, {text}; check it with `loom verify --run-id {self.run_id.hex()}`" for text in texts
+        ]
+
+
 class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     """The run that this one continues."""
 
@@ -99,6 +116,9 @@ class Predecessor(Struct, frozen=True, forbid_unknown_fields=True):
     late_proofs: tuple[LateProof, ...] = ()  # `accounts` includes their credit, and no block does.
     # By transport key, the earlier founders' addresses that `members` lacks. The chain of an upgrade has no others.
     addresses: tuple[tuple[Digest, NodeAddress], ...] = ()
+    audit_alarms: tuple[AuditAlarms, ...] = ()  # Of all earlier runs.
+    withdrawn_steering: tuple[Steering, ...] = ()  # Scheduled changes that this run cannot perform.
+    upgraded_version: Index = 0  # Its genesis version if this run is the successor of its upgrade, and otherwise 0.
 
 
 def compute_plan_checksum(config: RunConfig, member_count: int, plan: Plan) -> bytes:
@@ -157,6 +177,10 @@ class Genesis(Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def invitation_runs(self) -> tuple[tuple[bytes, int], ...]:
         """The runs whose invitations admit a node to this one, each with the offset of its epoch numbers."""
         return (self.run_id, 0), *(self.predecessor.invitation_runs if self.predecessor else ())
+
+    def describe_inherited_alarms(self) -> list[str]:
+        alarms = self.predecessor.audit_alarms if self.predecessor else ()
+        return [text for item in alarms for text in item.describe_alarms()]
 
     def find_continued_epoch(self, run_id: bytes) -> int | None:
         """Return the last epoch of the earlier run `run_id` that this one builds on."""

@@ -2,6 +2,7 @@
 
 import operator
 from collections import Counter
+from collections.abc import Sequence
 
 from msgspec.structs import asdict, replace
 
@@ -69,7 +70,24 @@ def list_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> list[
 def explain_missing_founders(state: ChainState, upgrade: Upgrade) -> str | None:
     """The ready nodes found the successor. Return why those without misses could not finalize its first block."""
     founders = list_ready_nodes(state, upgrade)
-    present = [node_id for node_id in founders if node_id not in state.missed_heartbeats]
+    for item in state.pending_steering:  # The successor starts from the adopted weights.
+        if isinstance(item.change, AdoptWeights):
+            if state.epoch < state.controls.adoption_epoch or operator.lt(*count_ready_nodes(state, item.change)):
+                return f"enough nodes are ready for the adoption of epoch {item.change.source_epoch}"
+            if condition := explain_missing_weights(state, founders, item.change.source_epoch):
+                return condition
+    return _explain_absent_founders(state, founders, founders)
+
+
+def explain_missing_weights(state: ChainState, founders: Sequence[int], source_epoch: int) -> str | None:
+    """Return why the `founders` that hold the weights of `source_epoch` could not start a successor from them."""
+    prepared = [node_id for node_id in founders if state.accounts[node_id].profile.prepared_epoch == source_epoch]
+    condition = _explain_absent_founders(state, founders, prepared)
+    return condition and f"{condition}, counting only those with the adopted weights of epoch {source_epoch}"
+
+
+def _explain_absent_founders(state: ChainState, founders: Sequence[int], candidates: Sequence[int]) -> str | None:
+    present = [node_id for node_id in candidates if node_id not in state.missed_heartbeats]
     if not any(is_public(state.accounts[node_id].profile.reachability) for node_id in present):
         return "a public node is ready and online"
     if len(present) < (quorum := compute_quorum(len(founders))):
@@ -82,6 +100,8 @@ def count_ready_nodes(state: ChainState, change: Upgrade | AdoptWeights) -> tupl
     ready_count, node_count = len(list_ready_nodes(state, change)), len(state.registry)
     if node_count <= MIN_REGISTRY_SIZE and max(state.missed_heartbeats.values(), default=0) >= EVICTION_MISS_COUNT:
         return ready_count, compute_quorum(node_count)  # A larger registry would evict the stopped node.
+    if isinstance(change, Upgrade):  # A banned node is never ready, and a small registry keeps it.
+        node_count = max(1, sum(node_id not in state.banned for node_id in state.registry))
     return ready_count, -(-READY_PERCENT * node_count // 100)
 
 

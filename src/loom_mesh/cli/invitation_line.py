@@ -2,6 +2,7 @@
 
 import argparse
 import base64
+import logging
 import os
 import zlib
 from typing import Any
@@ -17,8 +18,11 @@ from loom_mesh.cli.keygen import create_identity
 from loom_mesh.cli.node_files import PeerList, RunFiles, transfer_ticket
 from loom_mesh.cli.options import parse_path
 from loom_mesh.crypto.keys import NodeKey
+from loom_mesh.learning.data.urls import is_url
 from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.stored_runs.interface import decode_genesis
+
+logger = logging.getLogger(__name__)
 
 LINE_PREFIX = "loom1-"  # The digit is the version of the format.
 
@@ -70,6 +74,21 @@ def add_invitation_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--name", help="public name of a key that --invitation creates (default: derived from the key)")
 
 
+def omit_deleted_inputs(arguments: argparse.Namespace, directory: DataDirectory) -> None:
+    """A service and an upgrade repeat the first start's options. The directory has stored what their files held."""
+    for name in ("genesis", "ticket", "invitation") if directory.genesis_path.exists() else ():
+        stored_path = directory.genesis_path if name == "genesis" else directory.ticket_path
+        value = str(getattr(arguments, name) or "")
+        is_path = value and not is_url(value) and not value.lstrip().startswith(LINE_PREFIX)
+        if is_path and stored_path.exists() and not os.path.exists(parse_path(value)):
+            logger.warning("the file of --%s is missing, so the node uses %s", name, stored_path)
+            setattr(arguments, name, None)
+            if name == "invitation":
+                arguments.name = None
+            if name == "genesis" and arguments.run_id:  # It must still name the stored run.
+                arguments.genesis = str(stored_path)
+
+
 def read_invitation(arguments: argparse.Namespace, directory: DataDirectory) -> InvitationLine | None:
     """With an invitation, also create the key if `directory` has none."""
     invitation = parse_line(arguments.invitation) if arguments.invitation else None
@@ -89,7 +108,7 @@ def redeem_invitation(line: InvitationLine, key: NodeKey, stored: RunFiles | Non
     if genesis.run_id == line.run_id:
         return RunFiles(genesis, ticket, line.peers)
     if stored and line.run_id in dict(genesis.invitation_runs):
-        return stored._replace(ticket=transfer_ticket(ticket, genesis))
+        return RunFiles(genesis, transfer_ticket(ticket, genesis), line.peers.merge_entries(stored.peers))
     if stored and line.run_id in genesis.ancestor_run_ids:  # A container's command always has the option.
         return stored
     raise ValueError(

@@ -6,11 +6,11 @@ import secrets
 from loom_mesh.chain.genesis import Member, create_member
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import print_fields
-from loom_mesh.cli.node_files import get_member_path, parse_advertised_address
+from loom_mesh.cli.node_files import get_member_path, parse_named_address, store_advertised_name
 from loom_mesh.cli.options import add_data_directory_option
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.network.interface import Address
-from loom_mesh.network.udp import format_address
+from loom_mesh.network.udp import format_address, resolve_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import declare_first_start, declare_move
 from loom_mesh.node.identity import derive_default_name
@@ -22,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--name", help="public name, up to 32 characters (default: derived from the key)")
     parser.add_argument(
         "--advertise",
-        type=parse_advertised_address,
+        type=parse_named_address,
         metavar="HOST:PORT",
         help="UDP address at which peers reach this node (default: peers discover it)",
     )
@@ -77,7 +77,10 @@ def _read_own_member(directory: DataDirectory, key: NodeKey) -> Member | None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     directory = DataDirectory(arguments.data_directory.absolute())
-    member = create_identity(directory, arguments.name, arguments.advertise, arguments.reuse_key)
+    address = resolve_address(arguments.advertise) if arguments.advertise else None
+    member = create_identity(directory, arguments.name, address, arguments.reuse_key)
+    if address:
+        store_advertised_name(directory, arguments.advertise, address)
     if arguments.moved:
         with directory.hold_lock():
             declare_move(directory)

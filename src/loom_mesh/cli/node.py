@@ -18,7 +18,12 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
 from loom_mesh.cli.interruptions import interrupt_unless_ignored, is_interruption
-from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
+from loom_mesh.cli.invitation_line import (
+    add_invitation_options,
+    omit_deleted_inputs,
+    read_invitation,
+    redeem_invitation,
+)
 from loom_mesh.cli.node_files import (
     add_node_options,
     add_process_options,
@@ -149,6 +154,7 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
     """Return whether an upgrade has handed `directory` to the staged release."""
     if arguments.trusted_checkpoint:
         raise ValueError("--trusted-checkpoint needs --observe; a member's ticket or invitation holds its checkpoint")
+    omit_deleted_inputs(arguments, directory)
     invitation = read_invitation(arguments, directory)
     key = NodeKey(read_key_file(directory.key_path))
     hour_ranges = () if arguments.hours is None else parse_hour_ranges(arguments.hours)
@@ -166,13 +172,13 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
                 f"{directory.path} holds no run yet; pass --ticket FILE or --genesis FILE, or --invitation LINE"
             )
         check_admission(files, key)
-        peers = list_bootstrap_peers(files, arguments.peer)
+        peers = list_bootstrap_peers(files, arguments.peer, has_started=directory.event_log_path.exists())
         options = dataclasses.replace(create_node_options(arguments, directory, key), bootstrap_peers=peers)
         options = add_process_options(options, arguments)
         transfer_generated_log(directory, files.genesis)
         store_run_files(files, directory)
-        if arguments.advertise:
-            store_member_address(directory, arguments.advertise)
+        if options.advertised_address:
+            store_member_address(directory, options.advertised_address)
     logger.info("run %s, id %s", escape_text(files.genesis.config.name), files.genesis.run_id.hex())
     logger.info("secret key: %s", directory.key_path)
     if arguments.device == "auto" and (explanation := explain_unused_gpu()):

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import dataclasses
+import logging
 import re
 from collections.abc import Mapping
 from pathlib import Path
@@ -25,6 +26,7 @@ from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import AddressPolicy, Scope, get_scope
 from loom_mesh.network.interface import Address, Contact
 from loom_mesh.network.udp import format_address, parse_address, resolve_address
+from loom_mesh.node.addresses import try_resolve_address
 from loom_mesh.node.data_directory import DataDirectory, GenesisHeader
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.known_mesh import read_known_mesh
@@ -32,10 +34,15 @@ from loom_mesh.node.network_setup import read_network_state
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.storage.disk import CorruptStoreError
 
+logger = logging.getLogger(__name__)
+
 
 class PeerList(Struct, frozen=True, forbid_unknown_fields=True):
     entries: tuple[tuple[Digest, NodeAddress], ...] = ()  # Transport key and address.
     version: Literal[1] = 1
+
+    def merge_entries(self, other: "PeerList") -> "PeerList":
+        return PeerList(tuple(dict.fromkeys([*self.entries, *other.entries])))
 
 
 class TicketFile(Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,6 +58,10 @@ class _EarlierTicketFile(Struct, frozen=True):
     ticket: Ticket
     peers: PeerList
     genesis: GenesisHeader
+
+
+class _AdvertisedName(Struct, frozen=True):
+    address: Address
 
 
 class RunFiles(NamedTuple):
@@ -88,17 +99,16 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def parse_advertised_address(text: str) -> Address:
-    address = parse_socket_address(text)
-    if get_scope(address[0]) is Scope.INVALID or address[1] == 0:
+def parse_named_address(text: str) -> Address:
+    """Keep a host name, which the node resolves again every minute. Early in a boot, it may not resolve yet."""
+    try:
+        address = parse_address(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+    resolved = try_resolve_address(address)
+    if not all(address) or (resolved and get_scope(resolved[0]) is Scope.INVALID):
         raise argparse.ArgumentTypeError(f"peers cannot send to {text!r}; expected a unicast host and a port above 0")
     return address
-
-
-def parse_named_address(text: str) -> Address:
-    """Keep a host name, which the node resolves again every minute."""
-    parse_advertised_address(text)
-    return parse_address(text)
 
 
 def get_member_path(directory: DataDirectory) -> Path:
@@ -111,11 +121,18 @@ def create_node_options(arguments: argparse.Namespace, directory: DataDirectory,
     member = read_json(path, Member) if path.exists() else None
     if member and member.identity.public_key != key.public_key:
         raise ValueError(f"{path} does not belong to {directory.key_path}; recreate it with `loom keygen --reuse-key`")
+    stored_address = member.address if member and not arguments.outbound_only else None
+    name_path = directory.advertised_name_path
+    stored_name = read_json(name_path, _AdvertisedName).address if stored_address and name_path.exists() else None
+    address = arguments.advertise or stored_name or stored_address
     return NodeOptions(
         directory.path,
         name=member.identity.name if member else None,
         listen_address=arguments.listen,
-        advertised_address=arguments.advertise or (member.address if member and not arguments.outbound_only else None),
+        advertised_address=address,
+        latest_advertised_address=stored_address
+        if stored_address and address and stored_address[1] == address[1]
+        else None,
         outbound_only=arguments.outbound_only,
     )
 
@@ -142,6 +159,14 @@ def store_member_address(directory: DataDirectory, address: Address) -> None:
         member = read_json(path := get_member_path(directory), Member)
         if (resolved := resolve_address(address)) != member.address and is_valid_address(resolved):
             write_json(path, replace(member, address=resolved))
+        store_advertised_name(directory, address, resolved)
+
+
+def store_advertised_name(directory: DataDirectory, address: Address, resolved: Address) -> None:
+    if address == resolved:
+        directory.advertised_name_path.unlink(missing_ok=True)
+    else:
+        write_json(directory.advertised_name_path, _AdvertisedName(address))
 
 
 def transfer_ticket(ticket: Ticket, successor: Genesis) -> Ticket:
@@ -181,7 +206,7 @@ def read_run_files(arguments: argparse.Namespace, directory: DataDirectory) -> R
             )
         if stored_genesis and stored_genesis.predecessor:  # A migration has stored later peers than the ticket's.
             stored_peers = _read_stored_file(_get_peers_path(directory), PeerList) or PeerList()
-            files = files._replace(peers=PeerList(tuple(dict.fromkeys([*files.peers.entries, *stored_peers.entries]))))
+            files = files._replace(peers=files.peers.merge_entries(stored_peers))
     elif genesis:
         ticket = _read_stored_file(directory.ticket_path, Ticket)
         files = RunFiles(genesis, ticket, _read_stored_file(_get_peers_path(directory), PeerList) or PeerList())
@@ -256,7 +281,7 @@ def store_known_peers(directory: DataDirectory, successor: Genesis) -> None:
     if changed := [entry for entry in entries if entry not in successor.founder_addresses.items()]:
         declared = [entry for entry in successor.founder_addresses.items() if entry[0] in dict(changed)]
         stored = _read_stored_file(path := _get_peers_path(directory), PeerList) or PeerList()
-        write_json(path, PeerList(tuple(dict.fromkeys([*declared, *changed, *stored.entries]))))
+        write_json(path, PeerList((*declared, *changed)).merge_entries(stored))
 
 
 def parse_peer(text: str) -> tuple[bytes | None, Address]:
@@ -266,21 +291,36 @@ def parse_peer(text: str) -> tuple[bytes | None, Address]:
     return bytes.fromhex(key) or None, parse_named_address(address)
 
 
-def list_bootstrap_peers(files: RunFiles, named_peers: list[tuple[bytes | None, Address]]) -> tuple[Contact, ...]:
-    """Return `named_peers`, with missing transport keys looked up by address, followed by the ticket's peers."""
-    known_keys = {member.address: member.identity.transport_key for member in files.genesis.members}
-    known_keys |= {address: key for key, address in files.peers.entries}
+def list_bootstrap_peers(
+    files: RunFiles, named_peers: list[tuple[bytes | None, Address]], has_started: bool = False
+) -> tuple[Contact, ...]:
+    """Return `named_peers`, with missing transport keys looked up by address, followed by the ticket's peers.
+
+    A node that `has_started` before knows other peers, so an unusable one is only a warning.
+    """
+    known_keys = {address: key for key, address in [*files.genesis.founder_addresses.items(), *files.peers.entries]}
     peers = []
-    for key, address in [*named_peers, *files.peers.entries]:
-        resolved = resolve_address(address) if (key, address) in named_peers else address
-        if key is None and resolved not in known_keys:
-            raise ValueError(
-                f"peer={format_address(address)} is in neither the ticket nor the genesis, so its key is unknown; "
-                "pass KEY@HOST:PORT, which that node prints when it starts"
-            )
-        if is_valid_address(resolved):
-            peers.append(Contact(key or known_keys[resolved], address))
+    for key, address in named_peers:
+        try:
+            if peer := _complete_peer(key, address, known_keys):
+                peers.append(peer)
+        except (OSError, ValueError) as error:
+            if not has_started:
+                raise
+            logger.warning("--peer: %s", error)
+            peers += [Contact(key, address)] if key else []
+    peers += [Contact(key, address) for key, address in files.peers.entries if is_valid_address(address)]
     return tuple(dict.fromkeys(peers))
+
+
+def _complete_peer(key: bytes | None, address: Address, known_keys: Mapping[Address, bytes]) -> Contact | None:
+    resolved = resolve_address(address)
+    if not (key := key or known_keys.get(resolved)):
+        raise ValueError(
+            f"peer={format_address(address)} is in neither the ticket nor the genesis, so its key is unknown; "
+            "pass KEY@HOST:PORT, which that node prints when it starts"
+        )
+    return Contact(key, address) if is_valid_address(resolved) else None
 
 
 def _read_stored_file(path: Path, value_type: type[Value]) -> Value | None:

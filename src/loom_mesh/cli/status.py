@@ -72,6 +72,7 @@ def list_alerts(status: NodeStatus) -> list[tuple[str, str]]:
     return [
         *[("AUDIT ALARM", dropped_text)] * (status.dropped_audit_count > 0),
         *(("AUDIT ALARM", f"a merged update of epoch {epoch} failed replay") for epoch in status.audit_alarm_epochs),
+        *(("AUDIT ALARM", text) for text in status.inherited_audit_alarms),
         *(("Audit", abandoned_text.format(epoch)) for epoch in status.abandoned_audit_epochs),
         *(("Warning", warning) for warning in (*status.network.warnings, *status.source_warnings)),
         *(("ALARM", text) for text in status.training.alarms.values()),

@@ -39,7 +39,7 @@ from loom_mesh.chain.steering import (
 from loom_mesh.chain.steering_outcome import explain_failed_change, explain_futile_change, explain_futile_schedule
 from loom_mesh.cli.admit import add_run_directory_option, open_operator_source, read_latest_state
 from loom_mesh.cli.files import read_json, write_json
-from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.formatting import print_fields, print_warning
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
 from loom_mesh.cli.options import (
     add_checkpoint_option,
@@ -51,7 +51,12 @@ from loom_mesh.cli.options import (
 )
 from loom_mesh.cli.sources import open_live_source, select_epoch
 from loom_mesh.cli.status import fetch_status
-from loom_mesh.cli.steering_changes import add_change_parsers, describe_change, describe_steering
+from loom_mesh.cli.steering_changes import (
+    add_change_parsers,
+    describe_change,
+    describe_steering,
+    describe_withdrawn_steering,
+)
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
 from loom_mesh.node.data_directory import DataDirectory
@@ -112,7 +117,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _show_state(arguments: argparse.Namespace) -> None:
     with open_live_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as source:
-        _print_state(source.verify_state(select_epoch(source, None, allows_lag=True)))
+        state = source.verify_state(select_epoch(source, None, allows_lag=True))
+        _print_state(state, describe_withdrawn_steering(source.genesis))
 
 
 def _print_public_key(arguments: argparse.Namespace) -> None:
@@ -146,6 +152,7 @@ def _add_signatures(path: Path, file: SteeringFile, key_paths: list[Path]) -> No
 def _submit_file(arguments: argparse.Namespace) -> None:
     file, directory = read_json(arguments.file, SteeringFile), DataDirectory(arguments.data_directory)
     location = str(directory.path), file.run_id.hex(), arguments.trusted_checkpoint
+    _check_submitting_node(directory)
     _wait_for_catch_up(directory, arguments.timeout)
     state, signatures = read_latest_state(*location), dict(file.signatures)
     indexed = [(index, signatures[key]) for index, key in enumerate(state.authority.steering_keys) if key in signatures]
@@ -168,6 +175,16 @@ def _submit_file(arguments: argparse.Namespace) -> None:
     if reason := explain_failed_change(parent, body, state, steering):
         raise ValueError(f"{arguments.file} does not have its effect: {reason}")
     _print_state(state, _describe_side_effects(parent, state, steering))
+
+
+def _check_submitting_node(directory: DataDirectory) -> None:
+    """Only a running member reads the steering file."""
+    if (info := directory.read_runtime_info()) and not info.public_key:
+        raise ValueError(
+            f"the node in {directory.path} is an observer, which submits nothing; name a member's directory"
+        )
+    if not directory.is_locked() or directory.pause_reason_path.exists():
+        print_warning(f"the node in {directory.path} is stopped or paused, so the change waits until it runs")
 
 
 def _wait_for_catch_up(directory: DataDirectory, timeout_seconds: int) -> None:

@@ -149,6 +149,18 @@ def describe_steering(steering: Steering) -> tuple[str, str]:
     return f"Change {steering.number}", f"{describe_change(steering.change)}, {timing}"
 
 
+def describe_withdrawn_steering(genesis: Genesis) -> list[tuple[str, str]]:
+    """Return the scheduled changes of the predecessor that this run does not perform, each with the cause."""
+    causes = {
+        AdoptWeights: "too few founders of this run had its weights, so the run continues from the latest ones",
+        Upgrade: "submit it again once the members have followed this run",
+    }
+    return [
+        (f"Withdrawn change {item.number}", f"{describe_change(item.change)}; {causes[type(item.change)]}")
+        for item in (genesis.predecessor.withdrawn_steering if genesis.predecessor else ())
+    ]
+
+
 def _convert_arguments(arguments: argparse.Namespace, change_type: type[Value]) -> Value:
     """Check each argument against the bounds that nodes enforce when they decode the change."""
     values = {}

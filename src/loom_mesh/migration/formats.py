@@ -6,6 +6,7 @@ A node reads the end of its own run with the live ones. The release that takes o
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain import light_client, records, steering
 from loom_mesh.chain.genesis import GENESIS_VERSION
 from loom_mesh.chain.transition import ChainRules
@@ -21,6 +22,7 @@ from loom_mesh.stored_runs.genesis_5.storage.archive import Archive as Archive5
 
 
 class ChainFormat(NamedTuple):
+    protocol_version: int
     rules_type: Callable[..., Any]
     archive_type: Callable[..., Any]
     entry_type: type
@@ -32,6 +34,7 @@ class ChainFormat(NamedTuple):
 
 CHAIN_FORMATS = {
     5: ChainFormat(
+        3,
         ChainRules5,
         Archive5,
         records_5.LedgerEntry,
@@ -41,6 +44,7 @@ CHAIN_FORMATS = {
         inherit_genesis_5,
     ),
     GENESIS_VERSION: ChainFormat(
+        PROTOCOL_VERSION,
         ChainRules,
         Archive,
         records.LedgerEntry,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.epoch_records import TrainingControls
-from loom_mesh.chain.genesis import InheritedState, Member, Predecessor
+from loom_mesh.chain.genesis import AuditAlarms, InheritedState, Member, Predecessor
 from loom_mesh.chain.records import (
     AdoptWeights,
     Authority,
@@ -22,7 +22,12 @@ from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.errors import ChainError
 from loom_mesh.migration.archive_source import ArchiveSource, convert_record
 from loom_mesh.migration.interface import Inheritance
-from loom_mesh.migration.successor import create_registry_member, reschedule_steering
+from loom_mesh.migration.successor import (
+    create_registry_member,
+    find_scheduled_adoption,
+    list_raised_alarms,
+    reschedule_steering,
+)
 from loom_mesh.stored_runs.genesis_4.audit.ledger import load_verified_tip
 from loom_mesh.stored_runs.genesis_4.chain.accounts import list_all_accounts
 from loom_mesh.stored_runs.genesis_4.chain.archived_credit import archive_open_tasks
@@ -66,6 +71,9 @@ class Genesis4Source(ArchiveSource[Genesis4Reader]):
         genesis, state = self._reader.genesis, self._reader.add_late_credit(self._reader.verify_state(epoch))
         earlier, audits, adoption = genesis.predecessor, state.audits, find_upcoming_adoption(state)
         late_proofs = self._archive.read_late_proofs() if state.is_finished else ()
+        alarms = AuditAlarms(
+            genesis.run_id, tuple(case.epoch for case in audits.alarms), unanswered_count=audits.dropped_count
+        )
         predecessor = Predecessor(
             run_id=genesis.run_id,
             epoch=epoch,
@@ -80,6 +88,7 @@ class Genesis4Source(ArchiveSource[Genesis4Reader]):
             invitation_runs=((genesis.run_id, epoch),),  # It has no record of the invitations that earlier runs used.
             lowest_loss=(earlier.lowest_loss or None) if earlier and not state.controls.adoption_epoch else None,
             late_proofs=convert_record(late_proofs, tuple[LateProof, ...]),
+            audit_alarms=list_raised_alarms(alarms),
         )
         return Inheritance(
             config=convert_record(replace(genesis.config, initial_weights_hash=None), RunConfig),
@@ -87,8 +96,8 @@ class Genesis4Source(ArchiveSource[Genesis4Reader]):
             predecessor=predecessor,
             planned_node_count=genesis.plan.node_count,
             adoption_epoch=state.controls.adoption_epoch,
-            failed_audit_epochs=tuple(case.epoch for case in audits.alarms),
-            unfinished_audit_count=len(audits.pending) + audits.dropped_count,
+            scheduled_adoption=find_scheduled_adoption(convert_record(state.pending_steering, tuple[Steering, ...])),
+            unfinished_audit_count=len(audits.pending),
         )
 
     def _convert_state(self, state: ChainState) -> InheritedState:

@@ -7,11 +7,16 @@ from msgspec.structs import replace
 from loom_mesh.chain import records
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.epoch_records import TrainingControls
-from loom_mesh.chain.genesis import InheritedState, Member, Predecessor
+from loom_mesh.chain.genesis import AuditAlarms, InheritedState, Member, Predecessor
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.migration.archive_source import ArchiveSource, convert_record
 from loom_mesh.migration.interface import Inheritance
-from loom_mesh.migration.successor import create_registry_member, reschedule_steering
+from loom_mesh.migration.successor import (
+    create_registry_member,
+    find_scheduled_adoption,
+    list_raised_alarms,
+    reschedule_steering,
+)
 from loom_mesh.stored_runs.genesis_5.audit.ledger import load_verified_tip
 from loom_mesh.stored_runs.genesis_5.chain.accounts import list_all_accounts
 from loom_mesh.stored_runs.genesis_5.chain.genesis import Genesis
@@ -25,6 +30,9 @@ from loom_mesh.stored_runs.genesis_5.reader import Genesis5Reader
 def inherit_genesis_5(genesis: Genesis, state: ChainState, late_proofs: Sequence[LateProof] = ()) -> Inheritance:
     """`state` includes the credit of `late_proofs`."""
     earlier, audits, adoption = genesis.predecessor, state.audits, find_upcoming_adoption(state)
+    alarms = AuditAlarms(
+        genesis.run_id, tuple(case.epoch for case in audits.alarms), unanswered_count=audits.dropped_count
+    )
     predecessor = Predecessor(
         run_id=genesis.run_id,
         epoch=state.epoch,
@@ -39,6 +47,7 @@ def inherit_genesis_5(genesis: Genesis, state: ChainState, late_proofs: Sequence
         invitation_runs=tuple((run_id, offset + state.epoch) for run_id, offset in genesis.invitation_runs),
         lowest_loss=earlier.lowest_loss if earlier and not state.controls.adoption_epoch else None,
         late_proofs=convert_record(late_proofs, tuple[records.LateProof, ...]),
+        audit_alarms=list_raised_alarms(alarms),
     )
     return Inheritance(
         config=convert_record(replace(genesis.config, initial_weights_hash=None), RunConfig),
@@ -46,8 +55,10 @@ def inherit_genesis_5(genesis: Genesis, state: ChainState, late_proofs: Sequence
         predecessor=predecessor,
         planned_node_count=genesis.plan.node_count,
         adoption_epoch=state.controls.adoption_epoch,
-        failed_audit_epochs=tuple(case.epoch for case in audits.alarms),
-        unfinished_audit_count=len(audits.pending) + audits.dropped_count + len(audits.abandoned_epochs),
+        scheduled_adoption=find_scheduled_adoption(
+            convert_record(state.pending_steering, tuple[records.Steering, ...])
+        ),
+        unfinished_audit_count=len(audits.pending) + len(audits.abandoned_epochs),
     )
 
 

@@ -4,6 +4,7 @@ from typing import NamedTuple, Protocol
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import InheritedState, Member, Predecessor
+from loom_mesh.chain.records import Steering
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.stored_runs.interface import ProgressTracker, ReplayOptions
@@ -17,9 +18,13 @@ class Inheritance(NamedTuple):
     predecessor: Predecessor  # Its `weights_root` is a placeholder.
     planned_node_count: int
     adoption_epoch: int = 0  # The block of the latest adoption of weights.
-    failed_audit_epochs: tuple[int, ...] = ()  # The successor neither continues audits nor shows their alarms.
-    unfinished_audit_count: int = 0
-    withheld_merge_count: int = 0
+    unfinished_audit_count: int = 0  # The successor cannot continue audits.
+    scheduled_adoption: Steering | None = None  # With its epoch in the old run.
+
+    @property
+    def node_count(self) -> int:
+        """The size for which a successor is planned, also if its members follow a few founders."""
+        return max(self.planned_node_count, len(self.members))
 
     @property
     def state(self) -> InheritedState:

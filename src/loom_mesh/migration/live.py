@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from loom_mesh.audit.ledger import load_verified_tip
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.accounts import list_all_accounts
-from loom_mesh.chain.genesis import Genesis, InheritedState, Predecessor
+from loom_mesh.chain.genesis import AuditAlarms, Genesis, InheritedState, Predecessor
 from loom_mesh.chain.open_credit import collect_open_tasks
 from loom_mesh.chain.records import LateProof
 from loom_mesh.chain.state import ChainState
@@ -15,7 +15,12 @@ from loom_mesh.chain.steering import find_upcoming_adoption
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.migration.archive_source import ArchiveSource
 from loom_mesh.migration.interface import Inheritance
-from loom_mesh.migration.successor import create_registry_member, reschedule_steering
+from loom_mesh.migration.successor import (
+    create_registry_member,
+    find_scheduled_adoption,
+    list_raised_alarms,
+    reschedule_steering,
+)
 
 
 def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequence[LateProof] = ()) -> Inheritance:
@@ -36,6 +41,7 @@ def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequen
         open_tasks=collect_open_tasks(genesis.run_id, state).open_tasks,
         used_invitations=tuple(sorted(state.used_invitations.items())),
     )
+    alarms = AuditAlarms(genesis.run_id, tuple(case.epoch for case in audits.alarms), audits.dropped_count)
     predecessor = Predecessor(
         run_id=genesis.run_id,
         epoch=state.epoch,
@@ -50,6 +56,7 @@ def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequen
         invitation_runs=tuple((run_id, offset + state.epoch) for run_id, offset in genesis.invitation_runs),
         lowest_loss=earlier.lowest_loss if earlier and not state.controls.adoption_epoch else None,
         late_proofs=tuple(late_proofs),
+        audit_alarms=list_raised_alarms(*(earlier.audit_alarms if earlier else ()), alarms),
     )
     registry = (state.accounts[node_id] for node_id in state.registry if node_id not in state.banned)
     members = tuple(create_registry_member(item.identity, item.profile, genesis.founder_addresses) for item in registry)
@@ -59,9 +66,8 @@ def inherit_current_run(genesis: Genesis, state: ChainState, late_proofs: Sequen
         predecessor=predecessor,
         planned_node_count=genesis.plan.node_count,
         adoption_epoch=state.controls.adoption_epoch,
-        failed_audit_epochs=tuple(case.epoch for case in audits.alarms),
         unfinished_audit_count=len(audits.pending) + audits.abandoned_count,
-        withheld_merge_count=audits.dropped_count,
+        scheduled_adoption=find_scheduled_adoption(state.pending_steering),
     )
 
 

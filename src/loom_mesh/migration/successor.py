@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import (
+    AuditAlarms,
     Genesis,
     InheritedState,
     Member,
@@ -34,8 +35,7 @@ def derive_successor(
     or the payload no longer fit, it lets each era choose them, unless `keeps_group_count`.
     """
     config, admission_key = inheritance.config, inheritance.state.authority.admission_key
-    node_count = max(inheritance.planned_node_count, len(inheritance.members))
-    mesh = config.mesh
+    mesh, node_count = config.mesh, inheritance.node_count
     if mesh.expected_node_count is None and len(founders) < node_count:
         mesh = replace(mesh, expected_node_count=node_count)
 
@@ -85,6 +85,39 @@ def reschedule_steering(pending_steering: Iterable[Steering], last_epoch: int) -
         if not isinstance(item.change, AdoptWeights)
         and not (isinstance(item.change, Upgrade) and item.change.protocol_version <= PROTOCOL_VERSION)
     )
+
+
+def find_scheduled_adoption(pending_steering: Iterable[Steering]) -> Steering | None:
+    return next((item for item in pending_steering if isinstance(item.change, AdoptWeights)), None)
+
+
+def settle_adoption(predecessor: Predecessor, scheduled: Steering | None) -> Predecessor:
+    """Record the `scheduled` adoption as withdrawn, unless it is the one that `predecessor` performs.
+
+    That skips the epochs whose training it would discard, so the scheduled training changes advance with it.
+    """
+    if scheduled is None:
+        return predecessor
+    if scheduled.change != predecessor.adoption:
+        return replace(predecessor, withdrawn_steering=(*predecessor.withdrawn_steering, scheduled))
+    skipped_count = max(0, scheduled.epoch - predecessor.epoch)
+    pending_steering = tuple(
+        replace(item, epoch=max(0, item.epoch - skipped_count)) if isinstance(item.change, ChangeTraining) else item
+        for item in sorted(predecessor.state.pending_steering, key=lambda item: item.epoch)
+    )
+    return replace(predecessor, state=replace(predecessor.state, pending_steering=pending_steering))
+
+
+def withdraw_upgrade(predecessor: Predecessor) -> Predecessor:
+    """For a successor with few founders. They alone would be ready enough, and end it before the others follow."""
+    state = predecessor.state
+    withdrawn = tuple(item for item in state.pending_steering if isinstance(item.change, Upgrade))
+    state = replace(state, pending_steering=tuple(item for item in state.pending_steering if item not in withdrawn))
+    return replace(predecessor, state=state, withdrawn_steering=(*predecessor.withdrawn_steering, *withdrawn))
+
+
+def list_raised_alarms(*alarms: AuditAlarms) -> tuple[AuditAlarms, ...]:
+    return tuple(item for item in alarms if item.describe_alarms())
 
 
 def add_replaced_runs(predecessor: Predecessor, run_ids: tuple[bytes, ...]) -> Predecessor:

@@ -21,7 +21,6 @@ from msgspec.structs import replace
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
 from loom_mesh.chain.records import (
-    AdoptWeights,
     Certificate,
     Digest,
     Identity,
@@ -33,13 +32,14 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.state import ChainState
+from loom_mesh.chain.steering import explain_missing_weights
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.errors import ChainError
 from loom_mesh.migration.archive_source import convert_record
 from loom_mesh.migration.formats import CHAIN_FORMATS
-from loom_mesh.migration.successor import create_registry_member, derive_successor
+from loom_mesh.migration.successor import create_registry_member, derive_successor, settle_adoption
 
 Value = TypeVar("Value")
 
@@ -79,9 +79,9 @@ def decode_record(data: bytes, record_type: type[Value]) -> Value:
         raise ValueError(f"the record is malformed: {error}") from None
 
 
-def _decode_with_entry(rules: ChainRules, data: bytes, field_type: Any) -> tuple[LedgerEntry, Any]:
+def _decode_with_entry(version: int, data: bytes, field_type: Any) -> tuple[LedgerEntry, Any]:
     """Return the fields of a `RunEnd` or a `BlockRecord`."""
-    record_type: Any = GenericAlias(tuple, (CHAIN_FORMATS[rules.genesis.version].entry_type, field_type))
+    record_type: Any = GenericAlias(tuple, (CHAIN_FORMATS[version].entry_type, field_type))
     entry, field = decode_record(data, record_type)
     return entry, field
 
@@ -90,10 +90,15 @@ def encode_run_end(parent: ChainState, entry: LedgerEntry) -> bytes:
     return msgspec.msgpack.encode(RunEnd(entry, parent.encode_fields()))
 
 
+def decode_run_end(version: int, data: bytes) -> tuple[LedgerEntry, ChainState]:
+    """Return the unverified last entry of a run of genesis `version`, and the state that its block names."""
+    entry, encoded_parent = _decode_with_entry(version, data, bytes)
+    return entry, CHAIN_FORMATS[version].decode_parent_state(entry.block, encoded_parent)
+
+
 def verify_run_end(rules: ChainRules, data: bytes, trusted: ChainState | None = None) -> LastBlock:
     """Raise ValueError unless `data` proves an upgrade. Omit `trusted` only for a record that this node has stored."""
-    entry, encoded_parent = _decode_with_entry(rules, data, bytes)
-    parent = CHAIN_FORMATS[rules.genesis.version].decode_parent_state(entry.block, encoded_parent)
+    entry, parent = decode_run_end(rules.genesis.version, data)
     if trusted and not can_skip_to_block(rules, trusted, parent, CertifiedBlock(entry.block, entry.certificate)):
         raise OutdatedLedgerError(entry.block.epoch, f"the registry of epoch {trusted.epoch} has not certified it")
     rules.verify_entry(parent, entry)
@@ -104,7 +109,7 @@ def verify_run_end(rules: ChainRules, data: bytes, trusted: ChainState | None = 
 
 def verify_block_record(rules: ChainRules, parent: ChainState, data: bytes) -> BlockRecord:
     """Raise ValueError unless `data` holds the certified block after `parent`, and its delta."""
-    record = BlockRecord(*_decode_with_entry(rules, data, tuple[bytes, ...]))
+    record = BlockRecord(*_decode_with_entry(rules.genesis.version, data, tuple[bytes, ...]))
     rules.verify_entry(parent, record.entry)
     digests = CHAIN_FORMATS[rules.genesis.version].list_part_digests(record.entry.manifest)
     if list(map(hash_bytes, record.parts)) != digests:
@@ -118,6 +123,12 @@ def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:
     chain_format = CHAIN_FORMATS[genesis.version]
     inheritance = chain_format.inherit_run(genesis, state)
     banned_hashes = {account.key_hash for account in inheritance.predecessor.accounts if account.is_banned}
+    # The last block counts the readiness of its parent, and can withdraw it.
+    founder_ids = [
+        node_id
+        for node_id in chain_format.list_ready_nodes(last.parent, last.upgrade)
+        if hash_public_key(last.parent.accounts[node_id].identity.public_key) not in banned_hashes
+    ]
     founders = [
         replace(
             create_registry_member(
@@ -127,18 +138,20 @@ def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:
             ),
             reachability=account.profile.reachability,
         )
-        # The last block counts the readiness of its parent, and can withdraw it.
-        for account in map(last.parent.accounts.__getitem__, chain_format.list_ready_nodes(last.parent, last.upgrade))
-        if hash_public_key(account.identity.public_key) not in banned_hashes
+        for account in map(last.parent.accounts.__getitem__, founder_ids)
     ]
     founder_keys = {member.identity.transport_key for member in founders if member.address}
-    # Too few nodes may have the weights of an adoption that still waits for them.
-    adoption = state.controls.adoption if state.epoch < state.controls.adoption_epoch else None
+    adoption, is_activated = inheritance.predecessor.adoption, state.epoch < state.controls.adoption_epoch
+    # Protocol 3 activates an upgrade although a scheduled adoption still waits for its weights.
+    if adoption and not is_activated and explain_missing_weights(last.parent, founder_ids, adoption.source_epoch):
+        adoption = None
     predecessor = replace(
         inheritance.predecessor,
-        adoption=convert_record(adoption, AdoptWeights) if adoption else None,
+        adoption=adoption,
+        upgraded_version=genesis.version,
         addresses=tuple(item for item in genesis.founder_addresses.items() if item[0] not in founder_keys),
     )
+    predecessor = settle_adoption(predecessor, inheritance.scheduled_adoption)
     successor = derive_successor(inheritance._replace(predecessor=predecessor), founders, scheme=rules.scheme)
     # The seed draws the first groups. The last leader could try any number of block hashes, but has one beacon value.
     return replace(successor, seed=hash_values("upgrade", genesis.run_id, state.beacon))

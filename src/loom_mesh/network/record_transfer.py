@@ -4,11 +4,13 @@ Every later protocol must keep this format. The client verifies what it receives
 """
 
 import asyncio
+import functools
 import hashlib
 import secrets
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
@@ -50,35 +52,72 @@ def is_record_request(data: bytes) -> bool:
     return data.startswith(MAGIC)
 
 
+class RecordClient:
+    """Downloads through a node's own socket. A sender behind NAT accepts datagrams only from there."""
+
+    def __init__(self, send_datagram: Callable[[bytes, Address], object]) -> None:
+        self._send_datagram = send_datagram
+        self._replies: dict[tuple[Address, bytes], asyncio.Queue[bytes]] = {}
+
+    def handle_reply(self, data: bytes, address: Address) -> bool:
+        """Return whether a download expects `data`."""
+        if len(data) < _HEADER.size or not (header := _HEADER.unpack_from(data))[-1]:
+            return False
+        if (replies := self._replies.get((address, header[1]))) is None or replies.full():
+            return False
+        replies.put_nowait(data)
+        return True
+
+    async def fetch_record(self, address: Address, name: bytes, max_bytes: int) -> bytes | None:
+        """Like the function of that name. Concurrent calls must differ in `address` or `name`."""
+        replies = self._replies[address, name] = asyncio.Queue(MAX_ATTEMPT_COUNT)
+        try:
+            return await _download(
+                _Channel(lambda data: self._send_datagram(data, address), replies.get), name, max_bytes
+            )
+        finally:
+            del self._replies[address, name]
+
+
+class _Channel(NamedTuple):
+    send_request: Callable[[bytes], object]
+    receive_reply: Callable[[], Awaitable[bytes]]
+
+
 async def fetch_record(address: Address, name: bytes, max_bytes: int) -> bytes | None:
     """Return None if the node is silent, lacks the record or exceeds `max_bytes`. The caller limits the duration."""
-    record, cookie, throttle_count = bytearray(), bytes(8), 0
     try:
         with socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
             udp_socket.setblocking(False)
             udp_socket.connect(address)
-            while reply := await _request_chunk(udp_socket, name, cookie, len(record)):
-                is_throttled = any(cookie) and len(reply) == _HEADER.size
-                _, _, cookie, _, record_bytes = _HEADER.unpack_from(reply)
-                record += reply[_HEADER.size :]
-                if record_bytes > max_bytes or len(record) >= record_bytes:
-                    return bytes(record) if len(record) == record_bytes <= max_bytes else None
-                throttle_count = throttle_count + 1 if is_throttled or not any(cookie) else 0
-                if throttle_count:
-                    await asyncio.sleep(_BACKOFF.compute_delay(REPLY_TIMEOUT_SECONDS, throttle_count - 1))
+            receive = functools.partial(asyncio.get_running_loop().sock_recv, udp_socket, _HEADER.size + CHUNK_BYTES)
+            return await _download(_Channel(udp_socket.send, receive), name, max_bytes)
     except OSError:  # The port is closed, or this machine has no route to the address.
-        pass
+        return None
+
+
+async def _download(channel: _Channel, name: bytes, max_bytes: int) -> bytes | None:
+    record, cookie, throttle_count = bytearray(), bytes(8), 0
+    while reply := await _request_chunk(channel, name, cookie, len(record)):
+        is_throttled = any(cookie) and len(reply) == _HEADER.size
+        _, _, cookie, _, record_bytes = _HEADER.unpack_from(reply)
+        record += reply[_HEADER.size :]
+        if record_bytes > max_bytes or len(record) >= record_bytes:
+            return bytes(record) if len(record) == record_bytes <= max_bytes else None
+        throttle_count = throttle_count + 1 if is_throttled or not any(cookie) else 0
+        if throttle_count:
+            await asyncio.sleep(_BACKOFF.compute_delay(REPLY_TIMEOUT_SECONDS, throttle_count - 1))
     return None
 
 
-async def _request_chunk(udp_socket: socket.socket, name: bytes, cookie: bytes, offset: int) -> bytes | None:
+async def _request_chunk(channel: _Channel, name: bytes, cookie: bytes, offset: int) -> bytes | None:
     """Only a node that has answered before gets a request again."""
     for _ in range(MAX_ATTEMPT_COUNT if any(cookie) else 1):
-        udp_socket.send(_HEADER.pack(MAGIC, name, cookie, offset, 0))
+        channel.send_request(_HEADER.pack(MAGIC, name, cookie, offset, 0))
         try:
             async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
                 while True:
-                    reply = await asyncio.get_running_loop().sock_recv(udp_socket, _HEADER.size + CHUNK_BYTES)
+                    reply = await channel.receive_reply()
                     if len(reply) >= _HEADER.size and _HEADER.unpack_from(reply)[1::2] == (name, offset):
                         return reply
         except TimeoutError:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from loom_mesh.chain.genesis import is_valid_address
 from loom_mesh.network.addresses import Scope, get_scope
@@ -15,13 +15,25 @@ from loom_mesh.node.options import NodeOptions
 RESOLVE_INTERVAL_SECONDS = 60.0
 
 
+def try_resolve_address(address: Address) -> Address | None:
+    with contextlib.suppress(OSError):
+        return resolve_address(address)
+    return None
+
+
+def _resolve_advertised_address(options: NodeOptions, address: Address) -> Address:
+    if latest := options.latest_advertised_address:
+        return try_resolve_address(address) or latest
+    return resolve_address(address)
+
+
 def select_listen_address(options: NodeOptions, genesis_address: Address | None) -> Address:
     if options.listen_address is not None:
         return options.listen_address
     address = None if options.outbound_only else options.advertised_address or genesis_address
     if address is None:
         return "", 0
-    host, port = resolve_address(address)
+    host, port = _resolve_advertised_address(options, address)
     return host if ipaddress.ip_address(host).is_loopback else "", port
 
 
@@ -39,7 +51,7 @@ def select_advertised_address(
     if options.outbound_only:
         return None
     if options.advertised_address is not None:
-        address = resolve_address(options.advertised_address)
+        address = _resolve_advertised_address(options, options.advertised_address)
         if get_scope(address[0]) is Scope.INVALID or not 0 < address[1] < 65_536:
             raise ValueError(f"advertised_address={format_address(address)} must be a unicast address with a port")
         return address
@@ -50,6 +62,11 @@ def select_advertised_address(
 
 def resolve_peer(peer: Contact) -> Contact:
     return Contact(peer.transport_key, resolve_address(peer.address))
+
+
+def list_resolved_peers(peers: Iterable[Contact]) -> tuple[Contact, ...]:
+    """`follow_host_names` adds the others once their names resolve."""
+    return tuple(Contact(key, resolved) for key, address in peers if (resolved := try_resolve_address(address)))
 
 
 async def follow_host_names(options: NodeOptions, endpoint: Endpoint) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 import filelock
 import msgspec
 
+from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.filesystem.directories import create_directory, create_directory_link, is_link
 from loom_mesh.node.key_file import read_key_file
@@ -25,6 +26,7 @@ class RuntimeInfo(msgspec.Struct, frozen=True):
     api_url: str | None
     public_key: str  # With `run_id`, it tells this node from another that has since taken `api_url`.
     run_id: str
+    protocol_version: int = PROTOCOL_VERSION
 
 
 class _PredecessorHeader(msgspec.Struct, frozen=True):
@@ -67,6 +69,7 @@ class DataDirectory:
         self.mirror_cache_path = path / "mirror-cache"
         self.event_log_path = path / "events.jsonl"
         self.data_locations_path = path / "training-data.json"
+        self.advertised_name_path = path / "advertised-name.json"  # member.json has only its latest address.
         self.reserve_path = path / "disk-reserve"
         self.lock_path = path / "node.lock"
         self.runtime_info_path = path / "runtime.json"

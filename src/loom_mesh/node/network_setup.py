@@ -37,6 +37,13 @@ def read_network_state(store: Store) -> NetworkState:
     return msgspec.structs.replace(msgspec.convert(fields, NetworkState), records=records)
 
 
+def store_port(store: Store, port: int) -> None:
+    """For the new store of a successor. The address records are signed for one run, so they stay behind."""
+    store.write_batch(
+        {_RECORD_KEY: msgspec.msgpack.encode(msgspec.structs.replace(read_network_state(store), port=port))}
+    )
+
+
 def create_address_book(
     settings: NodeSettings, genesis: Genesis, state: NetworkState, get_peer_table: Callable[[], PeerTable]
 ) -> AddressBook:

@@ -21,6 +21,7 @@ class NodeOptions:
     # By default the address in the genesis, or else the listen address if it names a host. A node without any of
     # these is outbound-only.
     advertised_address: Address | None = None
+    latest_advertised_address: Address | None = None  # It applies while the advertised host name does not resolve.
     outbound_only: bool = False
     bootstrap_peers: tuple[Contact, ...] = ()
     api_address: Address | None = DEFAULT_API_ADDRESS  # None disables the HTTP API.

@@ -22,7 +22,7 @@ from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.errors import ChainError
-from loom_mesh.learning.data.config import DataError, DataUnavailableError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError, find_temporary_outage
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address, Priority
@@ -31,7 +31,7 @@ from loom_mesh.network.udp import UdpSocket, format_address
 from loom_mesh.node.addresses import (
     bind_socket,
     follow_host_names,
-    resolve_peer,
+    list_resolved_peers,
     select_advertised_address,
     select_listen_address,
 )
@@ -51,7 +51,8 @@ from loom_mesh.node.options import NodeOptions
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.node.steering_inputs import SteeringInputs
 from loom_mesh.node.stop_signals import handle_stop_signals
-from loom_mesh.node.upgrade_records import UpgradeRecordServer
+from loom_mesh.node.upgrade_proofs import UpgradeProofs
+from loom_mesh.node.upgrade_records import RecordPeers, UpgradeRecordServer
 from loom_mesh.node.upgrade_watcher import UpgradeWatcher
 from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.stored_runs.interface import ReplayOptions
@@ -123,8 +124,7 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
                     delay_seconds = _REOPEN_DELAY_SECONDS
                 except (DataError, DataUnavailableError) as error:
                     # A start can need the manifest, the initial weights and shared batches from a mirror.
-                    cause = error.__cause__ if isinstance(error, DataError) else error
-                    if pending_stop or not (isinstance(cause, DataUnavailableError) and cause.is_temporary):
+                    if pending_stop or not (cause := find_temporary_outage(error)):
                         raise
                     delay_seconds = max(cause.retry_after_seconds, _MIRROR_RETRY_SECONDS)
                     logger.warning("%s; retrying in %.0f s", cause, delay_seconds)
@@ -179,7 +179,7 @@ class _NodeProcess:
                 select_name(options, member, key),
                 select_advertised_address(options, genesis_address, udp_socket.local_address),
                 ticket,
-                tuple(map(resolve_peer, options.bootstrap_peers)),
+                list_resolved_peers(options.bootstrap_peers),
                 options.outbound_only,
                 keeps_history=options.keeps_history,
                 known_checkpoint=(known.epoch, known.block_hash) if (known := self._known_mesh) else None,
@@ -246,17 +246,22 @@ class _NodeProcess:
             addresses = {"listen_address": info.listen_address, "advertised_address": advertised_address}
             self._record_event("started", {"name": settings.name, "pid": info.pid, "api_url": api_url, **addresses})
             record_server = UpgradeRecordServer(self._directory, self._core, self._endpoint, udp_socket)
+            record_peers = RecordPeers(self._endpoint, udp_socket)
 
             def receive_datagram(data: bytes, address: Address) -> None:
-                (record_server.handle_request if is_record_request(data) else self._endpoint.receive_datagram)(
-                    data, address
-                )
+                if not is_record_request(data):
+                    record_peers.sender_addresses.append(address)
+                    self._endpoint.receive_datagram(data, address)
+                elif not record_peers.handle_reply(data, address):
+                    record_server.handle_request(data, address)
 
             udp_socket.start_receiving(asyncio.get_running_loop(), receive_datagram)
             start_endpoint(self._endpoint, settings, environment, udp_socket.local_address[1])
             cleanup.callback(asyncio.create_task(follow_host_names(self._options, self._endpoint)).cancel)
             cleanup.callback(self._core.cancel_jobs)
-            watcher = UpgradeWatcher(self._directory, self._core, self._endpoint)
+            watcher = UpgradeWatcher(self._directory, self._core, record_peers)
+            proofs = UpgradeProofs(self._directory, self._core, self._endpoint.address_book, record_peers)
+            cleanup.callback(asyncio.create_task(proofs.complete_records()).cancel)
             cleanup.callback((upgrade := asyncio.create_task(self._follow_upgrade(watcher))).cancel)
             self._core.start()
             self._components.on_started(self._core)

@@ -130,6 +130,7 @@ class StatusReporter:
             pending_audit_count=len(state.audits.pending),
             dropped_audit_count=state.audits.dropped_count,
             abandoned_audit_epochs=state.audits.abandoned_epochs,
+            inherited_audit_alarms=tuple(local.rules.genesis.describe_inherited_alarms()),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,
             epoch_seconds=local.timing.epoch_seconds,

@@ -1,7 +1,6 @@
 """Announces the staged release, learns that an upgrade has ended the run, and decides when that release takes over."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 import random
@@ -11,32 +10,32 @@ import msgspec
 
 from loom_mesh import PROTOCOL_VERSION
 from loom_mesh.api.status import STALL_EPOCH_COUNT
-from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.records import Upgrade, list_part_digests
 from loom_mesh.migration.upgrade import (
     BlockRecord,
     LastBlock,
     OutdatedLedgerError,
-    SuccessorStart,
     encode_run_end,
     verify_run_end,
 )
-from loom_mesh.network.endpoint import Endpoint
 from loom_mesh.network.interface import Address
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.missed_blocks import download_missed_blocks, store_missed_blocks
 from loom_mesh.node.releases import ActiveRelease, Release, probe_release, read_staged_release, write_release_file
-from loom_mesh.node.upgrade_records import BLOCK_KINDS, MAX_RETRY_SECONDS, RecordKind, UpgradeRecords
+from loom_mesh.node.upgrade_records import BLOCK_KINDS, MAX_RETRY_SECONDS, RecordKind, RecordPeers, UpgradeRecords
 
 logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 1.0
 MIN_IDLE_SECONDS = 5.0
-MAX_PEER_COUNT = 64
 _OUTDATED_NOTICE = (
     "a peer says that an upgrade has ended the run, but this node's ledger is too old to verify that; if the operator "
     "confirms it, follow the successor with `loom migrate --genesis URL --run-id ID` of the new release"
+)
+_MIGRATED_NOTICE = (
+    "a peer says that a successor continues this run; if the operator confirms it, follow that with `loom migrate "
+    "--genesis URL --run-id ID`"
 )
 
 
@@ -54,11 +53,11 @@ def explain_upgrade(upgrade: Upgrade | None, staged: Release | None, has_ended: 
 
 
 class UpgradeWatcher:
-    def __init__(self, directory: DataDirectory, core: NodeCore, endpoint: Endpoint) -> None:
-        self._directory, self._core, self._endpoint, self._rules = directory, core, endpoint, core.archive.rules
-        self._records = UpgradeRecords(directory, self._rules.genesis.run_id)
+    def __init__(self, directory: DataDirectory, core: NodeCore, peers: RecordPeers) -> None:
+        self._directory, self._core, self._peers, self._rules = directory, core, peers, core.archive.rules
+        self._records = UpgradeRecords(directory, self._rules.genesis.run_id, peers)
         self._last = self._records.read_record(RecordKind.END, functools.partial(verify_run_end, self._rules))
-        self._is_ledger_outdated = self._has_stored_start = False
+        self._unverified_notice: str | None = None
         self._error: str | None = None
         self._staged: Release | None = None
         self.announce_release()
@@ -75,8 +74,8 @@ class UpgradeWatcher:
         scheduled = () if state.is_finished else state.pending_steering
         pending = (item.change for item in scheduled if isinstance(item.change, Upgrade))
         upgrade = self._last.upgrade if self._last else state.upgrade or next(pending, None)
-        if self._is_ledger_outdated and not self._last and self._count_idle_seconds() > self._get_stall_seconds():
-            notice = notice or _OUTDATED_NOTICE
+        if not self._last and self._count_idle_seconds() > self._get_stall_seconds():
+            notice = notice or self._unverified_notice
         has_ended = bool(self._last or state.upgrade)
         self._core.services.reporter.upgrade_notice = notice or explain_upgrade(upgrade, staged, has_ended)
 
@@ -100,8 +99,6 @@ class UpgradeWatcher:
     async def _try_hand_over(self) -> bool:
         """The node serves the ended run for as long as a stall takes to show, so that its peers can reach the end."""
         try:
-            if (predecessor := self._rules.genesis.predecessor) and not self._has_stored_start:
-                await asyncio.to_thread(self._store_successor_start, predecessor)
             is_idle = self._count_idle_seconds() > self._get_stall_seconds()
             self._last = last = self._last or await self._find_last_block(is_idle)
             if last:
@@ -113,7 +110,7 @@ class UpgradeWatcher:
                 and staged.protocol_version == last.upgrade.protocol_version
                 and await self._try_complete_store(last)
             ):
-                await asyncio.to_thread(self._activate_release, staged, self._list_peer_addresses())
+                await asyncio.to_thread(self._activate_release, staged, self._peers.list_public_addresses())
                 return True
         except (OSError, ValueError) as error:
             self._error = f"cannot follow the upgrade: {error}"
@@ -126,12 +123,6 @@ class UpgradeWatcher:
 
     def _get_stall_seconds(self) -> float:
         return max(MIN_IDLE_SECONDS, STALL_EPOCH_COUNT * self._core.local.timing.epoch_seconds)
-
-    def _list_peer_addresses(self) -> list[Address]:
-        keys = self._endpoint.list_contacts()
-        keys = random.sample(keys, min(MAX_PEER_COUNT, len(keys)))
-        addresses = [address for key in keys for address in self._endpoint.address_book.list_public_addresses(key)]
-        return list(dict.fromkeys([*addresses, *filter(None, map(self._endpoint.find_contact_address, keys))]))
 
     async def _find_last_block(self, is_idle: bool) -> LastBlock | None:
         state, archive = self._core.ledger.state, self._core.archive
@@ -148,11 +139,15 @@ class UpgradeWatcher:
             try:
                 return verify_run_end(self._rules, data, trusted=state)
             except OutdatedLedgerError:
-                self._is_ledger_outdated = True
+                self._unverified_notice = _OUTDATED_NOTICE
                 raise
 
-        addresses = self._list_peer_addresses()
-        return await self._records.download_record(RecordKind.END, addresses, self._rules.genesis, verify_download)
+        addresses = self._peers.list_addresses()
+        last = await self._records.download_record(RecordKind.END, addresses, self._rules.genesis, verify_download)
+        may_ask = addresses and not (last or self._unverified_notice)
+        if may_ask and await self._records.request_record(RecordKind.CONTINUED, random.choice(addresses), max_bytes=1):
+            self._unverified_notice = _MIGRATED_NOTICE
+        return last
 
     def _store_blocks(self, last: LastBlock) -> None:
         archive = self._core.archive
@@ -163,7 +158,7 @@ class UpgradeWatcher:
                 self._records.write_record(kind, msgspec.msgpack.encode(BlockRecord(entry, parts)))
 
     async def _try_complete_store(self, last: LastBlock) -> bool:
-        core, records, addresses = self._core, self._records, self._list_peer_addresses()
+        core, records, addresses = self._core, self._records, self._peers.list_addresses()
         blocks = await download_missed_blocks(records, self._rules, core.tip.state, last, addresses)
         # Only the next release can verify that record. If it is false, that release downloads the blocks.
         if blocks is None and not await records.download_record(
@@ -185,14 +180,3 @@ class UpgradeWatcher:
             raise ValueError(f"{staged.executable} now has protocol {release.protocol_version}; repeat `loom stage`")
         active = ActiveRelease(release, self._rules.genesis.seed, tuple(peer_addresses))
         write_release_file(self._directory.active_release_path, active)
-
-    def _store_successor_start(self, predecessor: Predecessor) -> None:
-        """If this run continues an upgraded one, its first certificate lets absent nodes follow without weights."""
-        records = UpgradeRecords(self._directory, predecessor.run_id)
-        if records.get_path(RecordKind.END).exists() and (entry := self._core.archive.find_entry(1)):
-            start = SuccessorStart(predecessor.weights_root, entry.certificate)
-            records.write_record(RecordKind.START, msgspec.msgpack.encode(start))
-            self._has_stored_start = True
-            for kind in BLOCK_KINDS:
-                with contextlib.suppress(OSError):  # Windows refuses while the server reads it.
-                    records.get_path(kind).unlink()

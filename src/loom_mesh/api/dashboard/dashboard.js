@@ -59,6 +59,7 @@ function renderStatus(status, overview) {
   const alerts = [
     ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
     ...(status.dropped_audit_count ? [`Audit alarm: the inputs of ${status.dropped_audit_count} sampled merges were withheld.`] : []),
+    ...status.inherited_audit_alarms.map((text) => `Audit alarm: ${text}.`),
     ...status.abandoned_audit_epochs.map((epoch) => `Audit: a sample of epoch ${epoch} is unaudited, since its auditors or inputs were absent.`),
     ...Object.values(training.alarms).map((text) => `Alarm: ${text}.`),
     ...[...status.network.warnings, ...status.source_warnings].map((text) => `Warning: ${text}.`),

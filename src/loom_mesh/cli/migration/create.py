@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import secrets
-from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -31,7 +30,7 @@ from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.sources import create_inheritance_source
-from loom_mesh.migration.successor import add_replaced_runs
+from loom_mesh.migration.successor import add_replaced_runs, settle_adoption, withdraw_upgrade
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
@@ -54,14 +53,17 @@ def create_successor(directory: DataDirectory, arguments: argparse.Namespace) ->
         check_recorded_epoch(source, epoch, arguments)
         learner = create_learner(successor.config, arguments.training_data, arguments.device)
         predecessor, checkpoint = _load_checkpoint(reader, successor.predecessor, learner, arguments)
+    predecessor = settle_adoption(predecessor, inheritance.scheduled_adoption)
+    if len(successor.members) < len(inheritance.members):
+        predecessor = withdraw_upgrade(predecessor)
     predecessor = replace(
         predecessor, weights_root=compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes)
     )
     successor = _assign_run_id(directory, replace(successor, predecessor=predecessor), replaced)
     switch_run(source, successor, learner, checkpoint)
-    command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
-    for label, text in _iterate_audit_alerts(inheritance):
-        print(f"{label}: in the old run, {text}; check it with `{command}`")
+    if count := inheritance.unfinished_audit_count:
+        command = f"loom verify DATA_DIRECTORY --run-id {predecessor.run_id.hex()}"
+        print(f"Audit: in the old run, {count} sampled audits were never completed; check it with `{command}`")
 
 
 def _derive_initial_inheritance(directory: DataDirectory) -> Inheritance:
@@ -179,12 +181,3 @@ def _create_seed(directory: DataDirectory, successor: Genesis) -> bytes:
     if not (path := get_nonce_path(directory)).exists():
         write_atomic_file(path, secrets.token_bytes(SECRET_BYTES))
     return hash_values("successor", path.read_bytes(), bytes(path.resolve()), successor.run_id)
-
-
-def _iterate_audit_alerts(inheritance: Inheritance) -> Iterator[tuple[str, str]]:
-    for epoch in inheritance.failed_audit_epochs:
-        yield "AUDIT ALARM", f"a merged update of epoch {epoch} failed replay"
-    if count := inheritance.withheld_merge_count:
-        yield "AUDIT ALARM", f"the inputs of {count} sampled merges were withheld"
-    if count := inheritance.unfinished_audit_count:
-        yield "Audit", f"{count} sampled audits were never completed"

@@ -33,6 +33,7 @@ def follow_successor(directory: DataDirectory, successor: Genesis, arguments: ar
     location = redact_url(arguments.genesis)
     source, predecessor = _find_continued_run(directory, successor, location), successor.predecessor
     assert predecessor is not None
+    _check_abandoned_runs(directory, successor, arguments)
     _check_later_epochs(source, successor, arguments)
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, lowest_loss = None, None
@@ -69,14 +70,35 @@ def store_lowest_loss(directory: DataDirectory, successor: Genesis, lowest_loss:
             Archive(ChainRules(successor), store).write_values({BASELINE_KEY: baseline})
 
 
-def _find_continued_run(directory: DataDirectory, successor: Genesis, location: str) -> DataDirectory:
-    """Return the current run, or an earlier one if the later ones have finalized nothing and can be replaced."""
+def _list_stored_runs(directory: DataDirectory) -> list[DataDirectory]:
+    """Return the current run and its stored predecessors, the latest first."""
     runs = [directory]
-    while not read_recorded_epoch(runs[-1]) and (earlier := runs[-1].find_predecessor()):
+    while earlier := runs[-1].find_predecessor():
         runs.append(earlier)
+    return runs
+
+
+def _check_abandoned_runs(directory: DataDirectory, successor: Genesis, arguments: argparse.Namespace) -> None:
+    """Refuse to drop the finalized epochs of another successor of the same run."""
+    for run in _list_stored_runs(directory):
+        if (run_id := read_run_id(run)) in successor.ancestor_run_ids:
+            return
+        if epoch := read_recorded_epoch(run):
+            cause = (
+                f"{redact_url(arguments.genesis)} replaces run {run_id.hex()}, which has finalized {epoch} epochs. "
+                "Their training and credit are lost, and the tickets and invitations of that run become invalid"
+            )
+            if not arguments.discard_later_epochs:
+                raise ValueError(f"{cause}. To give them up, pass --discard-later-epochs")
+            print(f"Warning: {cause}")
+
+
+def _find_continued_run(directory: DataDirectory, successor: Genesis, location: str) -> DataDirectory:
+    """Return the latest stored run that `successor` continues. It replaces the later ones."""
+    runs = _list_stored_runs(directory)
     source = next(filter(None, map({read_run_id(run): run for run in runs}.get, successor.ancestor_run_ids)), None)
     first_link = runs[-1].read_genesis_header().predecessor
-    if first_link and first_link.run_id in successor.ancestor_run_ids and not read_recorded_epoch(runs[-1]):
+    if first_link and first_link.run_id in successor.ancestor_run_ids:
         source = source or runs[-1]  # The node's first run was a successor, which has been replaced.
     if source is None or successor.run_id in directory.read_genesis_header().ancestor_run_ids:
         raise ValueError(_explain_missing_link(directory, successor, location))

@@ -21,7 +21,8 @@ from loom_mesh.migration.successor import derive_successor, has_same_content, re
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.archive import decode_value
 
-TASK_SIZE_NAMES = ("node_tokens_per_second", "local_step_count", "sequence_count", "task_seconds", "max_task_seconds")
+TASK_DURATION_NAMES = ("task_seconds", "min_task_seconds", "max_task_seconds")
+TASK_SIZE_NAMES = ("node_tokens_per_second", "local_step_count", "sequence_count", *TASK_DURATION_NAMES)
 
 
 def derive_genesis(
@@ -37,7 +38,8 @@ def derive_genesis(
         founders = _list_default_founders(source, inheritance)
     config = (replaced or inheritance).config
     if arguments.config:
-        config = _read_config(arguments.config, config, len(founders), arguments.training_data)
+        node_count = max(len(founders), inheritance.node_count)
+        config = _read_config(arguments.config, config, node_count, arguments.training_data)
     is_end_kept = replaced and replaced.state.controls[-1].final_epoch == config.mesh.final_epoch
     predecessor = replace(inheritance.predecessor, lowest_loss=find_inherited_loss(source, inheritance, config))
     inheritance = inheritance._replace(predecessor=predecessor)
@@ -85,7 +87,6 @@ def _read_config(path: Path, old: RunConfig, member_count: int, data_location: D
     stated_names = {*document, *document.get("training", ()), *document.get("mesh", ())}
     if stated_names.isdisjoint(TASK_SIZE_NAMES):
         training = replace(config.training, sequence_count=old.training.get_sequence_count())
-        names = "task_seconds", "min_task_seconds", "max_task_seconds"
-        mesh = replace(config.mesh, **{name: getattr(old.mesh, name) for name in names})
+        mesh = replace(config.mesh, **{name: getattr(old.mesh, name) for name in TASK_DURATION_NAMES})
         config = replace(config, training=training, mesh=mesh)
     return config

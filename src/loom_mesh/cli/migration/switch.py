@@ -1,6 +1,7 @@
 """Commits a migration in a data directory."""
 
 import argparse
+import contextlib
 import os
 import platform
 from pathlib import Path
@@ -11,10 +12,10 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import write_json
-from loom_mesh.cli.formatting import print_fields
+from loom_mesh.cli.formatting import print_fields, print_warning
 from loom_mesh.cli.node_files import store_known_peers, transfer_ticket
 from loom_mesh.cli.sources import read_run_id
-from loom_mesh.cli.steering_changes import describe_change, describe_steering
+from loom_mesh.cli.steering_changes import describe_change, describe_steering, describe_withdrawn_steering
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.learning.interface import Checkpoint
@@ -23,10 +24,11 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import FIRST_START_ADVICE, transfer_vote_log
 from loom_mesh.node.identity import bind_store, find_genesis_member, read_ticket
 from loom_mesh.node.key_file import read_key_file
+from loom_mesh.node.network_setup import read_network_state, store_port
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.node.releases import read_active_release
 from loom_mesh.storage.archive import Archive
-from loom_mesh.storage.disk import DiskStore
+from loom_mesh.storage.disk import CorruptStoreError, DiskStore
 from loom_mesh.storage.files import write_atomic_file
 from loom_mesh.stored_runs.interface import ReplayOptions
 
@@ -68,6 +70,13 @@ def check_recorded_epoch(source: DataDirectory, continued_epoch: int, arguments:
     print(f"Warning: {cause}; the later epochs stay in the old run only")
 
 
+def _read_port(directory: DataDirectory) -> int:
+    """Return the UDP port at which peers, tickets and invitations expect the node, or 0."""
+    with contextlib.suppress(CorruptStoreError, FileNotFoundError), directory.open_store(read_only=True) as store:
+        return read_network_state(store).port
+    return 0
+
+
 def commit_successor(
     source: DataDirectory,
     successor: Genesis,
@@ -80,9 +89,12 @@ def commit_successor(
     retired_path = DataDirectory(directory.path, read_run_id(directory)).genesis_path
     write_atomic_file(retired_path, directory.genesis_path.read_bytes())
     directory.link_successor_store(successor.seed)
+    port = _read_port(directory) or _read_port(source)
     with DiskStore(directory.get_successor_store_path(successor.seed)) as store:
         bind_store(store, successor)
         store.write_batch({LOCATION_KEY: _hash_location(directory)})
+        if port:
+            store_port(store, port)
         if checkpoint is not None:
             archive = Archive(ChainRules(successor), store)
             archive.write_snapshot(learner, Tip(archive.rules.create_initial_state(), checkpoint))
@@ -91,7 +103,9 @@ def commit_successor(
     if (ticket := read_ticket(directory)) and ticket.run_id != successor.run_id:
         write_json(directory.ticket_path, transfer_ticket(ticket, successor))
     store_known_peers(directory, successor)
-    directory.steering_path.unlink(missing_ok=True)  # Its signatures are bound to the old run.
+    if directory.steering_path.exists():
+        print_warning(f"{directory.steering_path} is signed for the old run; repeat the change if no block holds it")
+        directory.steering_path.unlink()
     write_json(directory.genesis_path, successor)
     get_nonce_path(directory).unlink(missing_ok=True)
     return has_vote_log
@@ -127,6 +141,8 @@ def _describe_successor(successor: Genesis, path: Path, has_weights: bool) -> li
         ("Trained epochs", f"{state.trained_epoch_count}{end}"),
         ("Settings", describe_change(state.controls[-1])),
         *map(describe_steering, state.pending_steering),
+        *describe_withdrawn_steering(successor),
+        *(("AUDIT ALARM", text) for text in successor.describe_inherited_alarms()),
         ("Other nodes", f"{command}, with a migrated node's URL or a copy of {path}"),
         ("Operator", f"replace the genesis.json beside admission.key with a copy of {path}"),
     ]

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import contextlib
+import errno
 import functools
 import itertools
 import logging
@@ -19,8 +20,11 @@ from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.migration.follow import load_inherited_weights, store_lowest_loss
 from loom_mesh.cli.migration.switch import commit_successor
+from loom_mesh.cli.steering_changes import describe_withdrawn_steering
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.errors import ChainError
+from loom_mesh.learning.data.config import DataError, find_temporary_outage
+from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.migration.formats import CHAIN_FORMATS
 from loom_mesh.migration.upgrade import (
     LastBlock,
@@ -31,7 +35,7 @@ from loom_mesh.migration.upgrade import (
 )
 from loom_mesh.network.backoff import Backoff
 from loom_mesh.network.interface import Address
-from loom_mesh.network.udp import resolve_address
+from loom_mesh.node.addresses import try_resolve_address
 from loom_mesh.node.data_directory import DataDirectory, publish_file
 from loom_mesh.node.identity import find_genesis_member
 from loom_mesh.node.missed_blocks import download_missed_blocks, store_missed_blocks
@@ -41,10 +45,12 @@ from loom_mesh.node.upgrade_records import BLOCK_RECORD_COUNT, MAX_RETRY_SECONDS
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.storage.archive import Archive
 from loom_mesh.storage.disk import CorruptStoreError
+from loom_mesh.storage.interface import StorageError
 from loom_mesh.stored_runs.interface import ReplayOptions, decode_genesis
 
 logger = logging.getLogger(__name__)
 
+MAX_FAULT_RETRY_SECONDS = 30.0
 _WAIT_REASON = (
     "this node lacks the last weights of the upgraded run, so it waits until a peer proves the successor's first "
     "block. --peer can name a running node, and `loom migrate --genesis URL --run-id ID` needs no proof"
@@ -52,7 +58,29 @@ _WAIT_REASON = (
 
 
 def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse.Namespace) -> None:
-    """Migrate `directory` if an earlier release has handed it over. The caller holds the lock."""
+    """Migrate `directory` if an earlier release has handed it over. The caller holds the lock.
+
+    The old run has ended and the successor may need this node, so it waits out a full disk or a mirror's outage.
+    """
+    for attempt in itertools.count():
+        try:
+            return _migrate_directory(directory, key, arguments)
+        except (OSError, DataError) as error:
+            if not _is_temporary(error):
+                raise
+            reason = f"the upgrade cannot complete yet, and is retried: {error}"
+        logger.warning("%s", reason)
+        with publish_file(directory.pause_reason_path, reason.encode()):
+            time.sleep(Backoff().compute_delay(1.0, attempt, MAX_FAULT_RETRY_SECONDS))
+
+
+def _is_temporary(error: OSError | DataError) -> bool:
+    if isinstance(error, StorageError) or (isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)):
+        return True
+    return find_temporary_outage(error) is not None
+
+
+def _migrate_directory(directory: DataDirectory, key: NodeKey, arguments: argparse.Namespace) -> None:
     active = read_active_release(directory)
     if active is None or active.ended_genesis_seed != directory.read_genesis_header().seed:
         return
@@ -72,12 +100,16 @@ def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse
     location = arguments.training_data or read_data_locations(directory)
     options = ReplayOptions(location, arguments.device, arguments.threads, directory.mirror_cache_path)
     learner = create_learner(successor.config, location, options.device, options.thread_count, options.cache_directory)
-    addresses = list(active.peer_addresses)
-    for _, address in arguments.peer:
-        with contextlib.suppress(OSError):
-            addresses.append(resolve_address(address))
     verify_start = functools.partial(verify_successor_start, ChainRules(successor))
-    checkpoint, lowest_loss = load_inherited_weights(directory, successor, learner, options)
+
+    def load_weights() -> tuple[Checkpoint | None, float | None]:
+        """Adopted weights need no later block, but its certificates can reveal a rolled-back log."""
+        with contextlib.suppress(CorruptStoreError, FileNotFoundError), directory.open_store(read_only=True) as store:
+            if not CHAIN_FORMATS[version].archive_type(rules, store).find_entry(last.state.epoch):
+                return None, None
+        return load_inherited_weights(directory, successor, learner, options)
+
+    checkpoint, lowest_loss = load_weights()
     started = None if checkpoint else records.read_record(RecordKind.START, verify_start)
     attempts = itertools.count()
     while not (checkpoint or started):
@@ -85,9 +117,14 @@ def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse
             if attempt := next(attempts):
                 logger.log(logging.WARNING if attempt == 1 else logging.DEBUG, "%s", _WAIT_REASON)
                 time.sleep(Backoff().compute_delay(1.0, attempt, MAX_RETRY_SECONDS))
+            addresses = [
+                *active.peer_addresses,
+                *filter(None, (try_resolve_address(item) for _, item in arguments.peer)),
+            ]
             started = asyncio.run(records.download_record(RecordKind.START, addresses, successor, verify_start))
-            if not started and _try_complete_store(directory, key, rules, last, addresses):
-                checkpoint, lowest_loss = load_inherited_weights(directory, successor, learner, options)
+            if not started:  # The first attempt can also have failed for lack of the training data.
+                _complete_store(directory, key, rules, last, addresses)
+                checkpoint, lowest_loss = load_weights()
     if checkpoint:
         successor = set_weights_root(successor, compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes))
     successor = started or successor
@@ -97,6 +134,8 @@ def complete_upgrade(directory: DataDirectory, key: NodeKey, arguments: argparse
     store_lowest_loss(directory, successor, lowest_loss)
     role = "is a founder" if has_log else "registers before it votes"
     logger.info("upgraded to protocol %d; this node %s", PROTOCOL_VERSION, role)
+    for label, text in describe_withdrawn_steering(successor):
+        logger.warning("%s: %s", label, text)
 
 
 class _BlockingWriter(StoreWriter):
@@ -113,10 +152,10 @@ class _BlockingWriter(StoreWriter):
             on_synced()
 
 
-def _try_complete_store(
+def _complete_store(
     directory: DataDirectory, key: NodeKey, rules: ChainRules, last: LastBlock, addresses: Sequence[Address]
-) -> bool:
-    """A false record of the successor's start ends the earlier release's download. Return whether blocks were added."""
+) -> None:
+    """A false record of the successor's start ends the earlier release's download."""
     with contextlib.suppress(ChainError, CorruptStoreError), directory.open_store() as store:
         archive = CHAIN_FORMATS[rules.genesis.version].archive_type(rules, store)
         records = UpgradeRecords(directory, rules.genesis.run_id)
@@ -127,5 +166,4 @@ def _try_complete_store(
                 if blocks := asyncio.run(download_missed_blocks(records, rules, state, last, addresses)):
                     votes = VoteStore(archive, key.transport_key, writer, secrets.token_bytes)
                     store_missed_blocks(archive, writer, votes, last, blocks)
-                return bool(blocks)
-    return False
+                return

@@ -29,6 +29,12 @@ class DataUnavailableError(OSError):
         self.is_temporary = is_temporary  # A mirror did not answer, or answered with status 429 or 5xx.
 
 
+def find_temporary_outage(error: Exception) -> DataUnavailableError | None:
+    """Return the outage of a mirror that has caused `error`, if a retry can succeed."""
+    cause = error.__cause__ if isinstance(error, DataError) else error
+    return cause if isinstance(cause, DataUnavailableError) and cause.is_temporary else None
+
+
 def _check_hash_format(name: str, value: str) -> None:
     if value and not re.fullmatch("[0-9a-f]{64}", value):
         raise DataError(f"{name}={value!r} is not 64 lowercase hexadecimal digits")
