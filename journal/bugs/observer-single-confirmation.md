@@ -8,6 +8,8 @@ the code, a fork on a source that supplied nothing went unnoticed too.
 **Fix.** Every source can confirm the tip, unless its epoch is behind the verified one, or well behind the claim of a source that works. Each reported hash is
 compared with the stored one, and a difference is a source warning. `/metrics` counts those.
 
+A skip to a later verified epoch ends all confirmations of the tip.
+
 **Cost.** None.
 
 **Tests.** `test_any_source_confirms_the_tip`, `test_frozen_source_does_not_confirm_a_tip_that_another_has_passed` and

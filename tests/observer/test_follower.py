@@ -501,3 +501,14 @@ def test_new_entries_do_not_shorten_the_time_for_slow_weights(
             break
         chain.append_epochs(follower.archive.layout.segment_epochs + 1)
     assert follower.tip.state.epoch
+
+
+def test_skip_ends_the_confirmation_of_a_frozen_source(create_stored_chain, start_api, open_observer, clock):
+    chain = create_stored_chain(snapshot_interval_epochs=1).append_epochs(2)
+    run_steps(open_observer(chain, url := start_api(chain)), clock)
+    frozen = create_source(chain, finalized_epoch=2, finalized_hash=chain.tip.state.block_hash.hex())
+    follower = open_observer(chain.append_epochs(10), start_api(frozen), url)
+    for source in follower.sources:  # After a start, the frozen source answers first.
+        follower.poll_source(source)
+    follower.advance_tip()
+    assert (follower.tip.state.epoch, follower.get_status().is_caught_up) == (2, False)

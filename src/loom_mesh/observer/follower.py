@@ -245,7 +245,8 @@ class Follower:
         return False
 
     def _measure_confirmation_age(self) -> float:
-        epoch = self.tip.state.epoch
+        if self._replica.state.epoch > (epoch := self.tip.state.epoch) + MAX_LIVE_LAG_EPOCHS:
+            return math.inf  # The verified chain refutes every confirmation of the tip.
         return clock.get_time() - max(source.get_confirmation_time(epoch) for source in self.sources)
 
     def _is_caught_up(self) -> bool:
