@@ -49,10 +49,12 @@ def delay_training_votes(monkeypatch, group, get_delay_seconds):
     monkeypatch.setattr(RoleVoter, "cast_vote", cast_late_vote)
 
 
-def start_sized_mesh(mesh_settings):
+def start_sized_mesh(mesh_settings, **settings):
     mesh_settings = mesh_settings | {"task_seconds": TASK_SECONDS}
     node_count = 4 * mesh_settings["group_count"]
-    return Simulation(create_small_config(mesh_settings, node_count=node_count, training_seconds=TASK_SECONDS))
+    return Simulation(
+        create_small_config(mesh_settings, node_count=node_count, training_seconds=TASK_SECONDS, **settings)
+    )
 
 
 @pytest.mark.slow
@@ -83,12 +85,12 @@ def test_sketch_that_appears_near_the_deadline_fails_no_view(monkeypatch):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See journal/bugs/split-late-group.md")
-def test_late_sketch_that_only_one_member_sends_fails_no_view(monkeypatch):
+@pytest.mark.parametrize("seed", [0, 1])
+def test_late_sketch_that_only_one_member_sends_fails_no_view(monkeypatch, seed):
     """Members measure different hops, and so can disagree on whether the deadline is too close."""
     delays = {9 + 3 * index: 11 + 0.25 * index for index in range(12)}
     delay_training_votes(monkeypatch, 3, lambda epoch: delays.get(epoch, 0))
-    simulation, is_closing = start_sized_mesh(DIRECT), InputSet.is_closing
+    simulation, is_closing = start_sized_mesh(DIRECT, seed=seed), InputSet.is_closing
     sender = simulation.monitor.latest_state.assignments[0].era.groups[3][0]
     monkeypatch.setattr(InputSet, "is_closing", lambda inputs: inputs._channel.node_id != sender and is_closing(inputs))
     simulation.run_to_epoch(max(delays))

@@ -117,6 +117,9 @@ class InputSet:
         transfer_seconds = CUTOFF_SHARE * self._deadlines.estimate_transfer_seconds()
         return self.is_due or self._compute_deadline() < self._channel.outbox.time() + transfer_seconds
 
+    def count_remaining_seconds(self) -> float:
+        return 0 if self.is_due else max(0, self._compute_deadline() - self._channel.outbox.time())
+
     def _compute_deadline(self) -> float:
         if not self._missing:
             return self._progress_time

@@ -147,7 +147,10 @@ class BlockAssembler:
         if is_certified:
             exchange.request_slices(missing, is_overdue=True)
         body = self._bodies.find_body(template.body_digest)
-        if body is not None and self._on_derived and exchange.is_delta_ready and not missing:
+        # A proposal without late parts takes precedence over the block with them.
+        may_be_proposed = exchange.is_awaiting_proposal() or (exchange.late_outputs and self._target)
+        is_due = exchange.is_delta_ready and (is_certified or not may_be_proposed)
+        if body is not None and self._on_derived and is_due and not missing:
             versions, manifest = self._get_held_delta()
             on_derived, self._on_derived = self._on_derived, None
 
@@ -212,12 +215,13 @@ class BlockAssembler:
     def _check_omissions(
         self, target: _Target, block: Block, exchange: EpochExchange, named: dict[int, bytes] | None
     ) -> bool:
-        """In view 0, a leader may leave out only parts that have missed their deadline here too.
+        """In view 0, a leader may leave out only parts that have missed their deadline here too, or nearly.
 
         The same holds for a block that claims that no delta exists, since it resets every residual.
         """
         is_exempt = target.is_tolerated or (block.view > 0 if named else not claims_no_delta(block))
         omitted = {} if named is None or is_exempt else exchange.list_omitted_outputs(named)
+        omitted = {output: is_held for output, is_held in omitted.items() if output not in exchange.late_outputs}
         if named is None or any(omitted.values()):
             if named is not None:  # If the view has not ended after this delay, too few nodes refused.
                 tolerate = functools.partial(self._tolerate_block, target, target.callbacks)
