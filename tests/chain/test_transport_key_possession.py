@@ -1,8 +1,13 @@
+import hashlib
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.admission import create_invitation
 from loom_mesh.chain.signing import build_operation_message
+from loom_mesh.crypto import xeddsa
+from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.crypto.xeddsa import FIELD_PRIME, sign_with_transport_key, verify_transport_signature
 
 
@@ -36,3 +41,16 @@ def test_transport_signature_is_bound_to_its_key_and_message(chain):
 @pytest.mark.parametrize("signature", [b"", bytes(range(64))])
 def test_malformed_transport_key_or_signature_is_refused(coordinate, signature):
     assert not verify_transport_signature(coordinate.to_bytes(32, "little"), b"message", signature)
+
+
+def test_nonces_of_transport_signatures_cover_the_whole_range():
+    """A clamped scalar as the nonce lies in one half of the range, after this linear map."""
+    secret_key, low_counts = bytes(range(32)), Counter()
+    scalar, public_key = xeddsa._clamp_scalar(secret_key), xeddsa._convert_to_edwards(derive_transport_key(secret_key))
+    for message in map(int.to_bytes, range(200)):
+        signature = sign_with_transport_key(secret_key, message)
+        challenge = int.from_bytes(hashlib.sha512(signature[:32] + public_key + message).digest(), "little")
+        for sign in (1, -1):
+            nonce = int.from_bytes(signature[32:], "little") - sign * challenge * scalar
+            low_counts[sign] += (nonce - 2**254) * pow(8, -1, xeddsa.GROUP_ORDER) % xeddsa.GROUP_ORDER < 2**251
+    assert all(70 < count < 130 for count in low_counts.values())
