@@ -42,6 +42,23 @@ def test_stall_reason_tells_an_isolated_node_from_a_missing_quorum():
     assert all("5 nodes must be" in reason for reason in reasons[1:]), reasons
 
 
+def test_missing_quorum_names_its_remedy():
+    simulation = create_simulation(Fault(20, "crash", (1, 2, 3)))
+    simulation.advance_time(120)
+    reason = simulation.hosts[0].process.core.get_status().stall_reason
+    assert "have the stopped ones started" in reason and "No action is needed" not in reason
+
+
+def test_quorum_that_answers_without_voting_is_not_reported_as_offline(monkeypatch):
+    simulation = Simulation(create_small_config(node_count=4))
+    assert simulation.run_to_epoch(5)
+    for host in simulation.hosts[1:3]:
+        monkeypatch.setattr(host.process.core.services.votes, "may_sign", lambda epoch: False)
+    simulation.advance_time(90)
+    reason = simulation.hosts[0].process.core.get_status().stall_reason
+    assert "nodes answer, but 3 have not agreed" in reason and "public node" in reason
+
+
 def test_long_task_is_not_reported_as_a_missing_quorum():
     simulation = create_simulation()
     simulation.run_to_epoch(8)

@@ -24,6 +24,15 @@ PUBLIC_NODE_ADVICE = (
     "no registered public node answers; start one of them, or start any node with --advertise and name it with "
     "--peer KEY@HOST:PORT on the others"
 )
+_DOWNLOAD_ADVICE = "Keep the node running; if the delay lasts, start a node that has this data, or name one with --peer"
+_QUORUM_ADVICE = (
+    "Keep the node running. The run resumes only when enough nodes return, so have the stopped ones started; if they "
+    "are lost, the operator continues it with `loom migrate`"
+)
+_AGGREGATION_ADVICE = (
+    "Keep the node running. If the delay lasts, check `loom status` on the others, first on each public node, since "
+    "those collect the votes; to replace one, start any node with --advertise and name it with --peer KEY@HOST:PORT"
+)
 
 
 class StatusReporter:
@@ -212,7 +221,7 @@ class StatusReporter:
             return f"no peer has answered recently; check whether this node's network is down{advice}"
         if self._lacks_public_node(SILENT_STALL_SHARE * idle_seconds):
             return PUBLIC_NODE_ADVICE
-        advice = "No action is needed; keep the node running"
+        cause, advice = self._explain_mesh_delay(phase, consensus, SILENT_STALL_SHARE * idle_seconds)
         if local.rules.genesis.predecessor and not self._ledger.state.epoch:
             advice = (
                 "Keep the node running. This run continues an earlier one, and needs its founders: if the delay lasts, "
@@ -220,7 +229,7 @@ class StatusReporter:
             )
         if local.node_id in local.state.registry and not self._votes.has_log():
             advice = "Keep the node running; if a third of the nodes lack vote logs, only `loom migrate` continues"
-        return f"{self._explain_mesh_delay(phase, consensus)}. {advice}"
+        return f"{cause}. {advice}"
 
     def _lacks_public_node(self, min_silent_seconds: float) -> bool:
         local, node_ids = self.local, self.local.state.roster.public_nodes
@@ -228,24 +237,42 @@ class StatusReporter:
         silent_seconds = min(map(self._transport.get_silent_seconds, keys), default=0)
         return local.node_id not in node_ids and silent_seconds > min_silent_seconds
 
-    def _explain_mesh_delay(self, phase: Phase, consensus: Consensus | None) -> str:
+    def _count_answering_members(self, max_silent_seconds: float) -> int:
+        """Return a lower bound on the members that are online. Those of a large mesh never send to this node."""
+        local = self.local
+        return sum(
+            node_id == local.node_id
+            or self._transport.get_silent_seconds(local.get_peer(node_id).transport_key) <= max_silent_seconds
+            for node_id in local.state.registry
+        )
+
+    def _explain_mesh_delay(
+        self, phase: Phase, consensus: Consensus | None, max_silent_seconds: float
+    ) -> tuple[str, str]:
+        """Return the cause and the advice. Only a delay that depends on no absent node needs no action."""
         state = self.local.state
         if self.missing_adoption:
             return (
                 f"epoch {state.epoch + 1} adopts the weights of epoch {self.missing_adoption.source_epoch}, which this "
                 "node lacks; it downloads them or a later snapshot from its peers"
-            )
+            ), _DOWNLOAD_ADVICE
         if consensus is None or (phase == "syncing" and self._ledger.reported_epoch > state.epoch):
-            return f"peers are slow to send the chain after epoch {state.epoch}"
+            return f"peers are slow to send the chain after epoch {state.epoch}", _DOWNLOAD_ADVICE
         if consensus.commit_certificate:
-            return f"epoch {state.epoch + 1} is finalized, but peers are slow to send its update"
+            return f"epoch {state.epoch + 1} is finalized, but peers are slow to send its update", _DOWNLOAD_ADVICE
         if phase not in ("syncing", "registering") and not self._votes.may_sign(state.epoch + 1):
             if self._votes.has_log():
-                return "this node votes once other members have confirmed that its vote log was not rolled back"
-            return "the vote log was lost, so this node abstains until the others finalize its new registration"
+                cause = "this node votes once other members have confirmed that its vote log was not rolled back"
+            else:
+                cause = "the vote log was lost, so this node abstains until the others finalize its new registration"
+            return cause, _QUORUM_ADVICE
         if phase == "training" and not consensus.has_timed_out:
-            return f"the tasks take longer than usual, and epoch {state.epoch + 1} still waits for updates or votes"
-        return (
-            f"too few volunteers answer: {compute_quorum(len(state.registry))} nodes must be online, of the "
-            f"{len(state.registry)} registered, to agree on epoch {state.epoch + 1}"
-        )
+            cause = f"the tasks take longer than usual, and epoch {state.epoch + 1} still waits for updates or votes"
+            return cause, "No action is needed; keep the node running"
+        node_count, quorum, epoch = len(state.registry), compute_quorum(len(state.registry)), state.epoch + 1
+        if (answering_count := self._count_answering_members(max_silent_seconds)) >= quorum:
+            cause = f"{answering_count} of {node_count} nodes answer, but {quorum} have not agreed on epoch {epoch}"
+            return cause, _AGGREGATION_ADVICE
+        cause = f"{quorum} nodes must be online, of the {node_count} registered, to agree on epoch {epoch}"
+        advice = "If enough are online, check `loom status` on each public node, since those collect the votes"
+        return f"too few volunteers answer: {cause}", f"{_QUORUM_ADVICE}. {advice}"
