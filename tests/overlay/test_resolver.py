@@ -333,6 +333,19 @@ def test_fetch_that_starts_without_a_source_uses_a_later_one(scheduler, create_n
     assert senders == [source.key]
 
 
+def test_excluded_source_is_readmitted_once_the_others_have_delivered_nothing(scheduler, create_node):
+    source, idle_source, node, senders = create_node(chunk_count=1), create_node(), create_node(), []
+    channel = Channel(node.resolver, 0)
+    channel.set_sources([source.key, idle_source.key])
+    channel.exclude_source(source.key)
+    channel.fetch_chunk(0, b"", CHUNK_BYTES, lambda sender, data: senders.append(sender) is None)
+    for now in (0, 100, 200):
+        assert not senders
+        channel.expire_exclusions(now, timeout_seconds=200)
+        scheduler.advance_time(100)
+    assert senders == [source.key]
+
+
 def test_catch_up_from_a_sole_fast_source_gets_four_chunks_per_round_trip():
     scheduler, nodes, chunks = Scheduler(), {}, []
     client, server = (Node(scheduler, nodes, uplink=10**7, chunk_count=count) for count in (0, 40))

@@ -32,6 +32,7 @@ class Channel:
         self._sources: list[bytes] = []  # The resolver holds this list, so an update reaches the open fetches.
         self._candidates: Sequence[bytes] = ()
         self._excluded: deque[bytes] = deque(maxlen=MAX_EXCLUDED_SOURCE_COUNT)
+        self._idle_start_time: float | None = None  # The first check since which open fetches have received nothing.
         self.on_progress: Callable[[], None] = lambda: None  # For a step of a download that yields no record yet.
         self.decompress_blob: Callable[[bytes, int], bytes | None] = decompress_blob
 
@@ -44,8 +45,20 @@ class Channel:
 
     def exclude_source(self, source: bytes) -> None:
         """`source` has sent data that could be found invalid only later."""
-        self._excluded.append(source)
+        if source not in self._excluded:
+            self._excluded.append(source)
         self.set_sources(self._candidates)
+
+    def expire_exclusions(self, now: float, timeout_seconds: float) -> None:
+        """Call regularly. Each timeout without a chunk readmits one source, which may be the only one that runs."""
+        if not (self._fetches and self._excluded):
+            self._idle_start_time = None
+        elif self._idle_start_time is None:
+            self._idle_start_time = now
+        elif now >= self._idle_start_time + timeout_seconds:
+            self._idle_start_time = now
+            self._excluded.popleft()
+            self.set_sources(self._candidates)
 
     def fetch_chunk(self, epoch: int, digest: bytes, max_bytes: int, accept: Callable[[bytes, bytes], bool]) -> None:
         self._fetch_key(ChunkKey(self._stream, epoch, digest), max_bytes, self._sources, accept, not digest)
@@ -62,6 +75,8 @@ class Channel:
             del self._fetches[key]
             if not (is_valid := accept(source, data)):
                 self._fetches[key] = None
+            else:
+                self._idle_start_time = None
             return is_valid
 
         self._fetches[key] = None

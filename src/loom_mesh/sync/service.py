@@ -64,7 +64,7 @@ class SyncService:
         retired_archives: Mapping[bytes, RunReader],
     ) -> None:
         self._transport, self._local, self._timers = transport, local, Timers(outbox)
-        self._layout, self._checkpoint_bytes = archive.layout, checkpoint_bytes
+        self._outbox, self._layout, self._checkpoint_bytes = outbox, archive.layout, checkpoint_bytes
         self._sources = SourceSelector(transport, local.key.transport_key, local.plan.uplink_bytes_per_second)
         self._window_index, self._window_epoch = transport.budget.window_index, local.state.epoch
         self._mesh_epoch = local.state.epoch
@@ -259,6 +259,7 @@ class SyncService:
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
             channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
+            channel.expire_exclusions(self._outbox.time(), self._get_timeout_seconds())
         if (
             progress.get_state() in (Progress.PAUSED, Progress.BEHIND)
             and self._local.node_id in self.ledger.state.registry
