@@ -303,3 +303,20 @@ def test_node_with_a_clock_past_2106_publishes_its_record(network):
     host.restart_endpoint(clock_offset_seconds=5e9)
     start_hosts(network)
     assert founder.endpoint.address_book.records.get(host.key) == host.endpoint.address_book.own_record
+
+
+def test_repeated_suspension_is_not_reported_as_a_second_process(network):
+    founders, host = add_founders(network), add_home_node(network)
+    for _ in range(3):
+        host.endpoint.handle_clock_jump(3600)
+        assert all(is_delivered(host, founder, timeout_seconds=3, byte_count=50) for founder in founders)
+    assert not host.endpoint.get_network_status().warnings
+
+
+def test_idle_node_publishes_a_new_local_address_within_seconds(network):
+    add_founders(network)
+    host = network.add_node(PUBLIC)
+    start_hosts(network)
+    host.set_addressing(host.addressing._replace(ipv4_host="10.7.7.7"))
+    network.advance_time(15)
+    assert host.endpoint.get_network_status().public_addresses == (host.address,)

@@ -83,6 +83,11 @@ class Connectivity:
             warnings.append(f"this link drops large datagrams, so peers send at most {limit_bytes} bytes in one")
         return NetworkStatus(ipv4, ipv6, tuple(public_addresses), round(uplink_bytes_per_second), tuple(warnings))
 
+    def _offer_helper(self, transport_key: bytes) -> None:
+        book = self._paths.book
+        if record := book.records.get(transport_key):
+            self.tester.record_helper_addresses(list_recorded_public_addresses(record, book.policy))
+
     def handle_message(self, session: Session, is_registered: bool, source: Address, message: PathMessage) -> None:
         paths = self._paths
         match message:
@@ -97,13 +102,17 @@ class Connectivity:
                 self.tester.handle_dial_request(source, message)
                 if message.local_port is not None:
                     paths.send_reply(session, source, Response(message.token, pack_address(source)))
+                    paths.send_unlisted_address(session)
             case AddressRecord():
                 self._directory.handle_record(session, source, message)
+                self._offer_helper(session.transport_key)
             case RecordStored():
                 self._directory.handle_record_stored(session, source, message)
             case Lookup() if is_registered:
                 self._directory.handle_lookup(session, source, message)
             case LookupReply():
                 handle_lookup_reply(paths, session, message)
+                for key in paths.book.get_peer_table().find_keys(message.record.prefix):
+                    self._offer_helper(key)
             case Connect():
                 handle_connect(paths, session, message)

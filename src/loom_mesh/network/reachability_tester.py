@@ -7,15 +7,17 @@ an address that is advertised, on a local interface, or already public. Otherwis
 public node send it.
 
 If only one public node answers, the second helper is a member behind NAT, to which this node tries to punch a hole.
+Members also help in an address family in which no other public node is known.
 """
 
 import itertools
 import math
 import random
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels, split_levels
+from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, combine_levels, is_public, split_levels
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import list_recorded_public_addresses
 from loom_mesh.network.addresses import Scope, get_scope, pack_address, unpack_address
@@ -67,13 +69,20 @@ class ReachabilityTester:
         self._local_addresses: list[Address] = []
         self._known_addresses: set[Address] = set()  # What peers may see without a change of the network.
         self._reporter_keys: set[bytes] = set()  # These peers have caused a test that found no change.
+        self._asked_families: set[int] = set()  # The latest test had helpers in these.
+        self._offered_families: set[int] = set()  # Possible helpers in these have appeared since its start.
 
     def continue_test(self) -> None:
+        has_new_helpers = any(map(self._has_route, self._offered_families - self._asked_families))
+        has_moved = self._paths.sender.list_local_addresses() != self._local_addresses
+        if has_moved or (has_new_helpers and self._book.own_record):
+            self.request_test()
         if self._paths.clock.time() < self._next_time and not (self._test and self._is_conclusive(self._test)):
             return
         if self._test is None:
             self._test = _Test(self._random.getrandbits(8 * TOKEN_BYTES))
             self._local_addresses = self._paths.sender.list_local_addresses()
+            self._offered_families.clear()
         if self._test.round_count == _MAX_ROUND_COUNT or self._is_conclusive(self._test):
             self._finish_test(test := self._test)
             self._confirm_mapping(test)
@@ -83,6 +92,13 @@ class ReachabilityTester:
     def request_test(self) -> None:
         if self._test is None:
             self._next_time = -math.inf
+
+    def record_helper_addresses(self, addresses: Iterable[Address]) -> None:
+        """Members receive at `addresses`. One in a family for which the latest test had no helper starts a test."""
+        self._offered_families.update(map(self._book.policy.get_family, addresses))
+
+    def _has_route(self, family: int) -> bool:
+        return family in map(self._book.policy.get_family, self._local_addresses)
 
     def record_observation(self, session: Session, source: Address, message: Challenge | Response) -> None:
         """A peer has named the address to which it sent. An unexpected one starts a test, once for each member."""
@@ -106,6 +122,8 @@ class ReachabilityTester:
     def record_contact(self, session: Session) -> bool:
         """A path has opened. Return whether it starts a test, as a member behind NAT that was sought as a helper."""
         key = session.transport_key
+        if session.path.address and key in self._book.get_peer_table().entries:
+            self.record_helper_addresses([session.path.address])
         if self._test or not self._paths.lookups.probed_key or key in self._reporter_keys:
             return False
         if not self._is_remote_member(session):
@@ -214,7 +232,8 @@ class ReachabilityTester:
             keys[:0] = book.hints  # A newcomer's chain state may list only nodes that have left.
         candidates = ((key, address) for key in keys for address in book.list_public_addresses(key, family))
         helpers = list(dict.fromkeys(itertools.islice(candidates, _HELPERS_PER_ROUND * _MAX_ROUND_COUNT)))
-        if test.round_count > 2 and not any(test.observations):
+        lacks_helpers = not helpers and self._has_route(family) and self._has_route(1 - family)
+        if (test.round_count > 2 and not any(test.observations)) or lacks_helpers:
             helpers[:0] = [
                 (session.transport_key, address)
                 for session in filter(paths.is_active, paths.sessions)
@@ -254,8 +273,14 @@ class ReachabilityTester:
             paths.attempt_connection(session)
 
     def _is_presumed_punchable(self) -> bool:
-        entry = self._book.get_peer_table().entries.get(self._book.key.transport_key)
-        is_listed = entry is not None and split_levels(entry.reachability)[0] == PUNCHABLE
+        """Only the result of an earlier test is presumed. The chain cannot tell that from the guess of the genesis."""
+        book = self._book
+        source = (
+            book.stored_own_record
+            if book.is_class_guessed
+            else book.get_peer_table().entries.get(book.key.transport_key)
+        )
+        is_listed = source is not None and split_levels(source.reachability)[0] == PUNCHABLE
         return is_listed and self._failure_count < _MAX_UNCONFIRMED_TEST_COUNT
 
     def _has_stable_port(self, observed: Address) -> bool:
@@ -263,6 +288,8 @@ class ReachabilityTester:
 
     def _is_conclusive(self, test: _Test) -> bool:
         """A result that is worse than expected needs every round, because helpers may lie and datagrams get lost."""
+        if self._has_route(1) and 1 in self._list_helper_families(test) and not test.observations[1]:
+            return False
         level = self._classify_family(test, 0)[0]
         is_expected_public = self.advertised_address or self._book.get_peer_table().is_public_node(
             self._book.key.transport_key
@@ -272,6 +299,9 @@ class ReachabilityTester:
         return level == PUBLIC or (
             is_observed and not is_expected_public and self._paths.clock.time() >= test.dial_time
         )
+
+    def _list_helper_families(self, test: _Test) -> set[int]:
+        return set(map(self._book.policy.get_family, test.helper_addresses))
 
     def _classify_family(self, test: _Test, family: int) -> tuple[int, Address | None]:
         """Return the reachability level, and the address that peers should send to."""
@@ -292,8 +322,10 @@ class ReachabilityTester:
     def _finish_test(self, test: _Test) -> None:
         paths, previous = self._paths, self._book.own_record
         (primary_level, primary), (secondary_level, secondary) = (self._classify_family(test, item) for item in (0, 1))
-        self._test = None
-        if not (reachability := combine_levels(primary_level, secondary_level)):
+        self._test, self._asked_families = None, self._list_helper_families(test)
+        # An outage of the primary family must not turn all public nodes into private ones.
+        is_outage = not primary_level and previous and is_public(previous.reachability) and self._has_route(0)
+        if is_outage or not (reachability := combine_levels(primary_level, secondary_level)):
             self._failure_count += 1  # No helper answered, which says nothing about this node's class.
             self._next_time = paths.clock.time() + _BACKOFF.compute_delay(
                 paths.timeout_seconds, self._failure_count, _MAX_RETRY_SECONDS
@@ -318,3 +350,6 @@ class ReachabilityTester:
         self._book.sign_own_record(number, reachability, addresses)
         if previous and previous.addresses.primary != addresses.primary:
             paths.reset_paths()
+        elif self._book.has_unlisted_address():
+            for session in filter(paths.is_active, paths.sessions):
+                paths.send_unlisted_address(session)

@@ -21,7 +21,11 @@ class RetryLimiter:
     def renew_allowance(self) -> None:
         """Call regularly. Each window resets the buckets. So does each epoch of a catch-up, which has one window."""
         if (position := (self._budget.window_index, self._budget.lag_epoch_count)) > self._reset_position:
-            self._reset_position, self._times, self._counts = position, [-math.inf, -math.inf], [0, 0]
+            self._reset_position = position
+            self.reset_buckets()
+
+    def reset_buckets(self) -> None:
+        self._times, self._counts = [-math.inf, -math.inf], [0, 0]
 
     def try_count_retry(self, is_awaited: bool = False) -> bool:
         now, account = self._clock.time(), TrafficAccount.DECISION if is_awaited else TrafficAccount.TRANSPORT

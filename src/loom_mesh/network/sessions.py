@@ -303,6 +303,7 @@ class SessionTable:
             if 2 * (count + (session.keys.sent_count if session.keys else 0)) > MAX_MESSAGES_PER_KEY:
                 session.keys, session.receive_keys, session.received_mask = None, (), 0
                 session.session_id, self.memory_start_time = self._generate_session_id(), self._clock.time()
+                session.conflict_count = 0  # The peer reports the new id as a conflict, as after a restart.
                 continue
             session.next_sequence = (session.next_sequence + count) % _SEQUENCE_MODULUS
             if session.keys:

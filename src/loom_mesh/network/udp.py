@@ -7,18 +7,19 @@ import logging
 import socket
 import struct
 import sys
-from collections import OrderedDict
+import time
 from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 from loom_mesh.network.interface import Address
+from loom_mesh.network.reply_sources import ReplySources
 
 logger = logging.getLogger(__name__)
 
 _SOCKET_BUFFER_BYTES = 4 << 20  # The operating system may grant less.
 _MAX_UDP_PAYLOAD_BYTES = 65_535
 _MAX_DATAGRAMS_PER_WAKEUP = 256  # Timers still run during a flood.
-_MAX_REPLY_SOURCES = 16_384
+_ROUTE_CHECK_SECONDS = 1.0
 _ANCILLARY_BYTES = 64
 _IP_PKTINFO = 8  # Linux. Python 3.11 lacks the constant.
 _ROUTE_HOSTS = ("192.0.2.1", "2001:db8::1")  # Reserved for documentation. Nothing is sent to them.
@@ -66,8 +67,9 @@ class UdpSocket:
         host = resolve_address(listen_address)[0] if host else "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
         self._error_log_level = logging.WARNING  # Only for the first failed send.
         self._is_ipv6 = ":" in host
-        # By remote host, the ancillary data that names the local address which that host last sent to.
-        self._reply_sources: OrderedDict[str, list[tuple[int, int, bytes]]] = OrderedDict()
+        self._reply_sources, self._next_route_check_time = ReplySources(), time.monotonic()
+        # The local address in an `in6_pktinfo` or `in_pktinfo`. The routing table selects the interface.
+        self._packet_info = struct.Struct("16s4x" if self._is_ipv6 else "4x4s4x")
         self._loop: asyncio.AbstractEventLoop | None = None
         self._socket = socket.socket(socket.AF_INET6 if self._is_ipv6 else socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
@@ -92,17 +94,16 @@ class UdpSocket:
         loop.add_reader(self._socket, self._read_datagrams, on_datagram)
 
     def send_datagram(self, data: bytes, address: Address) -> None:
-        host, port = address
-        if self._is_ipv6 and ":" not in host:
-            host = f"::ffff:{host}"
+        host, port = self._map_host(address[0]), address[1]
         try:
             socket.inet_pton(self._socket.family, host)  # A name that a peer supplied must not cause a DNS query.
-            if sys.platform == "linux" and (source := self._reply_sources.get(address[0])):
-                self._socket.sendmsg([data], source, 0, (host, port))
+            if sys.platform == "linux" and (source := self._find_reply_source(address[0])):
+                kind = (socket.IPPROTO_IPV6, socket.IPV6_PKTINFO) if self._is_ipv6 else (socket.IPPROTO_IP, _IP_PKTINFO)
+                self._socket.sendmsg([data], [(*kind, self._packet_info.pack(source))], 0, (host, port))
             else:
                 self._socket.sendto(data, (host, port))
         except (OSError, OverflowError, ValueError) as error:
-            self._reply_sources.pop(address[0], None)  # The machine may have lost that local address.
+            self._reply_sources.remove_source(address[0])  # The machine may have lost that local address.
             logger.log(self._error_log_level, "cannot send %d bytes to %r: %s", len(data), address, error)
             self._error_log_level = logging.DEBUG
 
@@ -148,15 +149,18 @@ class UdpSocket:
                 return
             host = source[0].removeprefix("::ffff:") if "." in source[0] else source[0]
             if ancillary:
-                self._record_reply_source(host, *ancillary[0])
+                self._reply_sources.record_arrival(host, self._packet_info.unpack(ancillary[0][2])[0], time.monotonic())
             on_datagram(data, (host, source[1]))
 
-    def _record_reply_source(self, remote_host: str, level: int, kind: int, packet_info: bytes) -> None:
-        """Keep the local address of an `in6_pktinfo` or `in_pktinfo`, and leave the interface to the routing table."""
-        layout = "16s4x" if self._is_ipv6 else "4x4s4x"
-        self._reply_sources[remote_host] = [(level, kind, struct.pack(layout, *struct.unpack(layout, packet_info)))]
-        if len(self._reply_sources) > _MAX_REPLY_SOURCES:
-            self._reply_sources.popitem(last=False)
+    def _map_host(self, host: str) -> str:
+        return f"::ffff:{host}" if self._is_ipv6 and ":" not in host else host
+
+    def _find_reply_source(self, remote_host: str) -> bytes | None:
+        if (now := time.monotonic()) >= self._next_route_check_time:
+            self._next_route_check_time = now + _ROUTE_CHECK_SECONDS
+            hosts = (ipaddress.ip_address(self._map_host(host)).packed for host, _ in self.list_local_addresses())
+            self._reply_sources.set_default_hosts(hosts, now)
+        return self._reply_sources.find_source(remote_host, now)
 
 
 @contextlib.contextmanager

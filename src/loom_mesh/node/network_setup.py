@@ -21,7 +21,7 @@ _RECORD_KEY = "network"
 
 
 class NetworkState(msgspec.Struct, frozen=True):
-    records: dict[bytes, AddressRecord] = {}  # By transport key. They include this node's own, if it is public.
+    records: dict[bytes, AddressRecord] = {}  # By transport key. This node's own is among them if public or guessed.
     port: int = 0
     version: Literal[1] = 1
 
@@ -50,6 +50,10 @@ def create_address_book(
     book = AddressBook(settings.key, genesis.run_id, genesis.founder_addresses, get_peer_table)
     book.records.update((key, record) for key, record in state.records.items() if key != settings.key.transport_key)
     book.stored_own_record = state.records.get(settings.key.transport_key)
+    book.is_class_guessed = any(
+        member.identity.transport_key == settings.key.transport_key and not (member.reachability or member.address)
+        for member in genesis.members
+    )
     book.set_hints(settings.bootstrap_peers)
     return book
 
@@ -59,9 +63,10 @@ def start_endpoint(endpoint: Endpoint, settings: NodeSettings, environment: Envi
 
     def encode_state() -> bytes:
         book = endpoint.address_book
-        records = {**book.records, settings.key.transport_key: book.own_record}
-        public_records = {key: record for key, record in records.items() if record and is_public(record.reachability)}
-        return msgspec.msgpack.encode(NetworkState(public_records, port))
+        records = {key: record for key, record in book.records.items() if is_public(record.reachability)}
+        if book.own_record and (is_public(book.own_record.reachability) or book.is_class_guessed):
+            records[settings.key.transport_key] = book.own_record
+        return msgspec.msgpack.encode(NetworkState(records, port))
 
     def write_state(data: bytes) -> None:
         with contextlib.suppress(StorageError):  # Then the next process looks the records up again.

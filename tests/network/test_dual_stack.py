@@ -1,0 +1,49 @@
+"""The genesis lists one address for each founder, so nodes must discover the other address family."""
+
+import pytest
+
+from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, combine_levels, is_public
+from loom_mesh.network.reachability_tester import RETEST_SECONDS
+from tests.network.test_connectivity import add_home_node, finalize_epochs, is_delivered, start_hosts
+
+
+def start_dual_stack_mesh(network, home_delay_seconds=0):
+    founders = [network.add_node(PUBLIC, is_founder=True, ipv6_host=f"2001:db8::{index}") for index in (1, 2)]
+    home = add_home_node(network, ipv6_host="2001:db8::9")
+    finalize_epochs(network)
+    start_hosts(network, founders, seconds=home_delay_seconds)
+    start_hosts(network, [home], seconds=40)
+    return founders, home
+
+
+def drop_ipv4(network):
+    network.get_delays = lambda packet: [0.05] * (":" in packet.destination[0])
+
+
+@pytest.mark.parametrize("home_delay_seconds", [0, 60])
+def test_home_reaches_founders_in_the_other_family_after_theirs_has_failed(network, home_delay_seconds):
+    founders, home = start_dual_stack_mesh(network, home_delay_seconds)
+    assert home.endpoint.get_reachability() == combine_levels(PUNCHABLE, PUNCHABLE)
+    drop_ipv4(network)
+    for founder in founders:
+        assert any(is_delivered(home, founder, timeout_seconds=3, byte_count=50) for _ in range(25))
+
+
+def test_public_nodes_stay_public_during_an_outage_of_the_primary_family(network):
+    founders, _ = start_dual_stack_mesh(network)
+    drop_ipv4(network)
+    network.advance_time(2 * RETEST_SECONDS)
+    assert all(is_public(founder.endpoint.get_reachability()) for founder in founders)
+
+
+def test_member_confirms_the_only_public_address_in_its_family(network):
+    founder = network.add_node(PUBLIC, is_founder=True, ipv6_host="2001:db8::1")
+    network.founder_addresses[founder.key] = "2001:db8::1", founder.address[1]
+    other_founder = network.add_node(PUBLIC, is_founder=True)
+    home = add_home_node(network, ipv4_host=None, ipv6_host="2001:db8::9")
+    for host in network.hosts.values():
+        host.restart_endpoint()  # The primary family follows from all founders.
+    finalize_epochs(network)
+    start_hosts(network, [founder, other_founder], seconds=30)
+    start_hosts(network, [home], seconds=40)
+    assert founder.endpoint.get_reachability() == combine_levels(PUBLIC, PUBLIC)
