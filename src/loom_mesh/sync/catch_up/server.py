@@ -241,12 +241,15 @@ class SyncServer:
             self._guaranteed_bytes[is_repair] = min(balance, max(0, balance) - cost)
 
     def _get_urgent_priority(self, key: ChunkKey) -> Priority:
-        """With one group no sketch travels, so votes fill the links and would starve any lower priority."""
+        """Priorities are strict, so these limited bytes must precede all traffic that can fill a link.
+
+        Gossip and short parts can do that. With one group no sketch travels, and so can votes.
+        """
         if self._serves_only_spare_bytes():
             is_recent = key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS
             return Priority.BULK if is_recent and key.stream in (Stream.ENTRY, Stream.DELTA) else Priority.BACKGROUND
         is_control = key.stream == Stream.ENTRY or self._state.assignments[0].era.group_count == 1
-        return Priority.CONTROL if is_control else Priority.BULK
+        return Priority.CONTROL if is_control else Priority.URGENT
 
     def _is_urgent(self, peer: bytes, key: ChunkKey) -> bool:
         is_recent = key.stream == Stream.DELTA and key.index > self._state.epoch - MAX_URGENT_LAG_EPOCHS
