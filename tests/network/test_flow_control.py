@@ -261,15 +261,16 @@ def test_parents_that_have_stopped_pushing_get_no_notice_until_one_pushes_again(
     assert count_revocations() == len(parents)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P5: a new parent keeps its credit until it sends")
 def test_nearly_full_node_that_has_leased_from_new_parents_keeps_the_cap(network):
     """A merger that lags into a new era, or has restarted in a group without reserves, is such a node."""
     receiver, parents = network.add_host(), [network.add_host() for _ in range(12)]
     receiver.endpoint.budget.set_view_reserve(30_000)
     route_messages(receiver)
-    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.RELAYING)
     for parent in parents:
+        receiver.endpoint.send_message(parent.peer, b"lease", Priority.CONTROL)
         receiver.endpoint.expect_bytes(parent.key, 1500)
+    network.advance_time(10)
+    receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.RELAYING)
     send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
     for parent in parents:
         if not parent.endpoint.is_throttled(receiver.key, TrafficAccount.BLOCK_DATA):

@@ -261,6 +261,7 @@ class Endpoint:
             # The size of a message is estimated from one fragment, which may be one byte longer than the others.
             overhead_bytes = wire.IPV6_UDP_HEADER_BYTES + wire.compute_overhead_bytes(fragment_count) + 1
             self._meter.add_grant(session, byte_count + fragment_count * overhead_bytes)
+            self._flow_control.expect_part(session, byte_count)
 
     def get_wall_time(self) -> float:
         return self._clock.time() + self._wall_offset_seconds

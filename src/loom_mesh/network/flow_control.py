@@ -53,7 +53,7 @@ class FlowControl:
         self._window_index = budget.window_index
         # The senders of parts that may still have credit for them, each with the account whose closing ends that.
         self._parents: dict[Session, TrafficAccount] = {}
-        self._part_time = -math.inf  # Of the latest part.
+        self._part_time = -math.inf  # Of the latest part, or the expectation of one.
         self._requester: Session | None = None  # The sender of the datagram that is being handled.
         self._request_bytes, self._is_notice_due = 0, False
         budget.on_allowance = self._renew_grants
@@ -84,6 +84,12 @@ class FlowControl:
             is_worthwhile = any(sender.exposure_bytes) or self._request_bytes > 2 * NOTICE_BYTES
             is_urgent = closed_account <= TrafficAccount.CONSENSUS and is_worthwhile and not is_known
             self._is_notice_due = is_urgent or sender.excess_bytes >= sender.max_excess_bytes
+
+    def expect_part(self, session: Session, byte_count: int) -> None:
+        """A new parent may push as soon as it has the lease, so it must learn of a revocation like an old one."""
+        if byte_count >= MIN_PART_DATAGRAM_BYTES:
+            self._parents.setdefault(session, TrafficAccount.RELAYING)
+            self._part_time = self._clock.time()
 
     def is_notice_due(self, session: Session) -> bool:
         """Return whether `session` has just sent in a closed account, without knowing that it is closed."""
