@@ -9,7 +9,7 @@ from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream
-from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkLease, ChunkRequest
+from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkKey, ChunkLease, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -172,6 +172,18 @@ def test_leases_cover_every_scheduled_part_across_eras(start_mesh, pipeline_dept
             leases = (exchange._channel.server._leases.get(get_output_stream(output), {}) for exchange in exchanges)
             subscribers = {node for items in leases for node, (_, epochs) in items.items() if epoch in epochs}
             assert subscribers >= schedule.get_output_tree(output).parents.keys()
+
+
+def test_parent_without_spare_bytes_accepts_its_child_for_the_last_epoch_of_an_era(start_mesh):
+    simulation = start_mesh(era_epochs=4, pipeline_depth=3)
+    assert simulation.run_to_epoch(2)
+    simulation.advance_time(1)
+    last, stream = simulation.monitor.latest_state.get_assignment(4), get_output_stream(9)
+    for child, parent in create_schedule(last.era, last.mergers).get_output_tree(9).parents.items():
+        channel = simulation.hosts[parent].process.core.exchange._channel
+        channel.server._leases.clear()
+        channel.handle_lease(child, ChunkLease(ChunkKey(stream, 4), 1), max_upload_bytes=0)
+        assert channel.server.list_subscribers(stream, 4) == [child]
 
 
 def test_daily_traffic_limit_slows_the_epochs(start_mesh):

@@ -59,6 +59,7 @@ class Channel:
         self.server.get_request_priority = self._get_request_priority
         self.resolver.is_preferred_source = self._is_preferred_source
         self._routes: dict[int, Route] = {}  # By stream, that of the latest epoch.
+        self._trees: dict[ChunkKey, Tree] = {}
         self._chunks: dict[ChunkKey, bytes] = {}
         self.finalization_time = outbox.time()  # Of the latest block.
         self.has_failed_view = False  # Since then.
@@ -167,12 +168,14 @@ class Channel:
 
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
         self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes)
+        self._trees[ChunkKey(stream, epoch)] = tree
         return self._routes[stream]
 
     def drop_epochs(self, first_epoch: int) -> None:
         """Keep only what concerns `first_epoch` and later ones."""
         self._chunks = {key: data for key, data in self._chunks.items() if key.index >= first_epoch}
         self._routes = {stream: route for stream, route in self._routes.items() if route.key.index >= first_epoch}
+        self._trees = {key: tree for key, tree in self._trees.items() if key.index >= first_epoch}
         self._repaired_bytes.clear()
         self.server.expire_leases(first_epoch)
         self.resolver.expire_subscriptions(first_epoch)
@@ -265,7 +268,8 @@ class Channel:
             return
         subscribers = self.server.list_subscribers(stream, state.epoch + 1)
         has_slot = len(subscribers) < MAX_SUBSCRIBER_COUNT * state.assignments[-1].era.exchange.relay_factor
-        is_known = route.tree.parents.get(sender) == self.node_id or sender in subscribers
+        trees = route.tree, self._trees.get(lease.key, route.tree)  # They differ at the end of an era.
+        is_known = any(tree.parents.get(sender) == self.node_id for tree in trees) or sender in subscribers
         if is_known or (has_slot and self._can_afford_child(sender, route, max_upload_bytes)):
             self.server.add_lease(sender, lease, route.tree.get_arrival_time(sender))
         elif lease.length:
