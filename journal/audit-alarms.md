@@ -46,7 +46,7 @@ A juror that has received nothing for eight blocks reports that, in the last twe
 **A wrong guess.** I had assumed that running mergers always serve. In the simulator, with 24 nodes, a sample in every block and deadlines of ten blocks, the juries exhausted the honest mergers' bandwidth, and their merges
 collected the reports too. Now a merger also reports a fault if a threshold of jurors has asked for inputs that it holds. The honest members of a captured group do not hold inputs that the forgers withhold.
 My first version also ended a juror's download with its report, and all cases shared one resolver, in which withheld inputs raised the backoff of the others.
-Mending both did not end that congestion: with a sample in every block, a juror's spare bandwidth needs several blocks per case, so honest merges can still end with a notice.
+Mending both did not end that congestion (29 verdicts in 30 blocks with a resolver per case, and 33 with a shared one; simulated, one seed, nothing withheld): with a sample in every block, a juror's spare bandwidth needs several blocks per case, so honest merges can still end with a notice.
 
 **Cost.** One byte per verdict. A case whose inputs are missing adds at most a threshold of reports per jury, and then one per merger with a fault; each is a verdict of about 110 bytes. Other cases add none.
 
