@@ -23,6 +23,9 @@ full window refused the reply.
 | Replace restarted candidates after a restart of all nodes too | Every node would open a path to each of up to 34 candidates |
 | Sign nothing in the open epoch after a start | A restarted bare quorum would never resume |
 
+The first version halted a mesh of three whose only public node started first: its later rounds had nobody to ask, since it needs no
+confirmation and is its own aggregator. An existing test of real processes showed that. Those rounds now ask the members again, and so does a member's poll.
+
 **Cost.** About seven queries per start instead of two. The query names what the log holds, so an honest report is now empty.
 
 **Not covered.** A peer that holds a signature but answers no query in time, while another member answers without it.

@@ -25,7 +25,6 @@ from loom_mesh.crypto.hashing import hash_bytes
 from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.dataset import StoredLocations
 from loom_mesh.node.data_directory import DataDirectory
-from loom_mesh.storage.memory import MemoryStore
 from loom_mesh.stored_runs.genesis_4.chain.records import LedgerEntry
 from loom_mesh.stored_runs.interface import ReplayOptions
 
@@ -178,7 +177,7 @@ def test_signup_database_of_the_release_opens(options, run_loom):
 @pytest.mark.parametrize("options", ["protocol_3"], indirect=True)
 def test_mirror_of_the_release_gives_its_snapshot(options):
     with open_stored_run(DataDirectory(Path("node0"))) as reader:
-        mirror, store = CheckpointMirror("mirror", reader.header.run_id), MemoryStore()
-        root = reader.read_entry(288).weights_root
-        assert list(mirror.copy_chunks(288, root, reader.header.chunk_bytes, store))
-        assert list(read_chunks(root, store.read_blob)) == list(read_chunks(root, reader.source.read_blob))
+        mirror, root = CheckpointMirror("mirror", reader.header.run_id), reader.read_entry(288).weights_root
+        steps = mirror.fetch_blobs(288, root, reader.header.chunk_bytes, 1000, lambda _: False)
+        blobs = {hash_bytes(blob): blob for step in steps for blob in step[0]}
+        assert list(read_chunks(root, blobs.get)) == list(read_chunks(root, reader.source.read_blob))

@@ -169,6 +169,23 @@ def test_restored_sole_public_node_asks_the_members_behind_nat():
     assert_discards_log(simulation, host)
 
 
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_sole_public_node_signs_once_the_members_behind_nat_have_started_too(node_count):
+    simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=1 - 1 / node_count))
+    (host,) = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    for other in simulation.hosts:
+        simulation.stop_process(other)
+    simulation.restart_process(host, "intact")
+    simulation.advance_time(300)
+    assert not host.process.core.signing.may_sign(host.process.core.tip.state.epoch + 1)
+    epoch = simulation.monitor.latest_state.epoch
+    for other in simulation.hosts:
+        if other is not host:
+            simulation.restart_process(other, "intact")
+    assert simulation.run_until(lambda: simulation.monitor.latest_state.epoch > epoch, 60)
+
+
 @pytest.mark.parametrize(("node_count", "outbound_only_fraction"), [(60, 0.8), (60, 0.95), (100, 0)])
 def test_two_public_nodes_ask_each_member_after_a_restart_of_all(node_count, outbound_only_fraction):
     simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=outbound_only_fraction))

@@ -163,6 +163,9 @@ class RollbackCheck:
         """`peer` has named `epoch` as its latest, in a poll or a reply."""
         if self.has_ended:
             return
+        if self._needs_answer and not self._pending_queries:  # This node may know no other address of a member.
+            self._queried_peers.discard(peer)
+            self._start_query(peer, QUERY_ATTEMPT_COUNT, self._retry_seconds)
         if epoch <= self._ledger.state.epoch:
             self._pending_polls.pop(peer, None)
             self._end_if_complete()
@@ -184,6 +187,8 @@ class RollbackCheck:
         if self._round_count and not self._pending_queries:
             self._queried_peers.clear()
             self._replaced_peers.clear()
+            for peer in _select_polled_peers(self._local, ()):
+                self._start_query(peer, QUERY_ATTEMPT_COUNT, self._get_poll_retry_seconds())
         for peer in self._poller.list_confirming_peers():
             self._view_witnesses.add(peer)
             self._start_query(peer, QUERY_ATTEMPT_COUNT, self._retry_seconds)
