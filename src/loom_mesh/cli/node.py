@@ -304,6 +304,7 @@ class ProgressLog:
         self._transport_key = transport_key
         self._logged_keys: set[object] = set()
         self._mirror_log_time = -math.inf
+        self._refusal_epoch, self._refusal_reason = 0, ""
 
     def log_event(self, name: str, fields: dict[str, object]) -> None:
         if name == "admission_refused":
@@ -339,10 +340,15 @@ class ProgressLog:
             (status.finalized_epoch, phase, phase == "syncing" and status.sync_target_epoch): summary
         }
         lines.update((notice, notice) for notice in notices)
-        if phase == "active":  # A reason is logged once while it persists.
-            refusals = sorted(status.credit_refusals.items())[-1:]
-            lines.update((reason, f"no credit for epoch {epoch}: {reason}") for epoch, reason in refusals)
         for line_key, line in lines.items():
             if line_key not in self._logged_keys:
                 logger.info("%s", line)
         self._logged_keys = set(lines)
+        if phase == "active":
+            self._log_refusal(*max(status.credit_refusals.items(), default=(0, "")))
+
+    def _log_refusal(self, epoch: int, reason: str) -> None:
+        """A reason is logged once while it persists. A late credit uncovers earlier epochs, which are not repeated."""
+        if epoch > self._refusal_epoch and reason != self._refusal_reason:
+            logger.info("no credit for epoch %s: %s", epoch, reason)
+        self._refusal_epoch, self._refusal_reason = max(epoch, self._refusal_epoch), reason
