@@ -7,12 +7,25 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.checkpoints import create_commitment, create_commitment_salt
+from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis, create_member
 from loom_mesh.chain.open_credit import list_owned_epochs
-from loom_mesh.chain.records import Authority, ChangeTraining, Identity, Join, RemoveKey, Steering, hash_public_key
+from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.records import (
+    KEY_HASH_BYTES,
+    Authority,
+    ChangeTraining,
+    Identity,
+    Join,
+    LateProof,
+    RemoveKey,
+    Steering,
+    hash_public_key,
+)
 from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.crypto.signatures import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
 from loom_mesh.learning.interface import Update
@@ -241,3 +254,9 @@ def test_payload_that_no_longer_fits_becomes_an_upper_bound(create_chain):
     assert genesis.plan.windows.find_fullest().total_bytes <= genesis.plan.usable_traffic_bytes
     with pytest.raises(ValueError, match=r"raise mesh\.traffic_fraction"):
         derive_successor(inheritance, members, keeps_group_count=True, scheme=chain.scheme)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each member proves its inherited tasks separately")
+def test_proofs_after_a_migration_of_4000_members_fit_the_blocks_of_an_ordinary_credit_delay():
+    proof = LateProof(bytes(KEY_HASH_BYTES), 1000, 63, bytes(PUBLIC_KEY_BYTES), bytes(SIGNATURE_BYTES))
+    assert 4000 * len(msgspec.msgpack.encode(proof)) <= 39 * create_plan(RunConfig(), 4000).body_bytes
