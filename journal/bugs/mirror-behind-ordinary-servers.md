@@ -9,7 +9,6 @@
 is obeyed. Redirects within the server are followed; another names its target and is not retried. Compressed bodies are decoded within the size limit. The index
 is named `digests.bin`.
 
-**Cost.** A mirror that refuses connections delays a start by 1.75 s (calculated). urllib3 must be 2.6.3 or later. Mirrors of 0.4.0 hold runs that no later node
-runs, so the old name is only deleted.
+**Cost.** A mirror that refuses connections delays a start by 1.75 s (calculated). urllib3 must be 2.6.3 or later. The manifest has version 2. Version 1 is still read.
 
 **Tests.** `test_temporary_error_is_retried` in `tests/cli/test_publish.py`, whose server refuses the name `index`, and `tests/api/test_http_client.py`.

@@ -40,7 +40,7 @@ Item = TypeVar("Item")
 class Manifest(msgspec.Struct, frozen=True):
     run_id: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
     epochs: Annotated[tuple[Index, ...], msgspec.Meta(max_length=RETAINED_CHECKPOINT_COUNT)]
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 2  # Version 1, of release 0.4.0, names the index file `index`.
 
 
 def read_manifest(location: str) -> Manifest:
@@ -60,6 +60,7 @@ class CheckpointMirror:
         if (manifest := read_manifest(location)).run_id != run_id.hex():
             raise ValueError(f"{redact_url(location)} holds run {manifest.run_id}, expected {run_id.hex()}")
         self._location, self.epochs = location, manifest.epochs
+        self._index_name = "index" if manifest.version == 1 else INDEX_FILE_NAME
 
     def fetch_blobs(
         self, epoch: int, root: bytes, chunk_bytes: int, max_chunk_count: int, has_blob: Callable[[bytes], bool]
@@ -68,7 +69,7 @@ class CheckpointMirror:
             limits = max_bytes, RETRY_DELAYS_SECONDS, MAX_RETRY_AFTER_SECONDS
             return _read_file(self._location, f"epoch-{epoch}/{name}", *limits)
 
-        index = read_file(INDEX_FILE_NAME, max_chunk_count * DIGEST_BYTES)
+        index = read_file(self._index_name, max_chunk_count * DIGEST_BYTES)
         digests = list(map(bytes, split_chunks([index], DIGEST_BYTES)))
         index_blobs = build_index_over_digests(digests, chunk_bytes)
         if not index_blobs or hash_bytes(index_blobs[-1]) != root:
