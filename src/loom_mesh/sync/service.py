@@ -8,7 +8,7 @@ from loom_mesh.audit.summaries import summarize_predecessor
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import Chunk, ChunkKey, ChunkRequest, ChunkStatus
-from loom_mesh.network.interface import Peer, Transport
+from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.network.messages import ChunkMessage, CustodyMessage, CustodyQuery, RetiredRunMessage
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -188,7 +188,10 @@ class SyncService:
         elif is_admitted and isinstance(message, ChunkRequest) and key.stream in HISTORY_STREAMS:
             self._history_server.handle_request(sender, message)
         elif is_admitted and isinstance(message, ChunkRequest):
-            self.backpressure.record_chunk_request(self._local, sender, message)
+            backlog_seconds = (
+                self._transport.get_queued_bytes(Priority.GOSSIP) / self._transport.uplink_bytes_per_second
+            )
+            self.backpressure.record_chunk_request(self._local, sender, message, backlog_seconds)
             is_held = self.server.handle_request(sender, message)
             if not is_held and key.stream == Stream.BLOCK and self.ledger.is_caught_up:
                 self.history.request_entry_for_peer(key.index)  # The sender cannot know its replicas.

@@ -22,7 +22,7 @@ from loom_mesh.sync.streams import Stream
 MAX_SERVER_COUNT = 2
 MAX_MINORITY_SERVER_COUNT = 8  # They relay for all other nodes, and some may be slow or hostile.
 MAX_NODE_COUNT = 64  # Each registered node gets every SlowdownRequest.
-MIN_DOWNLOAD_EPOCHS = 12  # A shorter catch-up slows nothing.
+MIN_DOWNLOAD_EPOCHS = 12  # A shorter catch-up slows nothing, unless its server has a backlog.
 MAX_IDLE_EPOCHS = 8  # Between two requests of one catch-up.
 REQUEST_LIFETIME_EPOCHS = 6
 MAX_EPOCH_GROWTH = 1.75  # Of the usual epoch. Nodes treat a longer one as overdue.
@@ -74,8 +74,10 @@ class Backpressure:
         self._slowdowns: dict[int, _Slowdown] = {}  # By the server that has requested it.
         self._max_token_count = EXTRA_TOKEN_COUNT + layout.snapshot_bytes / layout.epoch_bytes
 
-    def record_chunk_request(self, local: LocalState, peer: bytes, request: ChunkRequest) -> None:
-        """`peer` has an account or a ticket."""
+    def record_chunk_request(
+        self, local: LocalState, peer: bytes, request: ChunkRequest, backlog_seconds: float
+    ) -> None:
+        """`peer` has an account or a ticket. This node's uplink needs `backlog_seconds` for all but its bulk data."""
         state = local.state
         if local.node_id is None or not (
             _is_scarce_server(state, local.node_id) and _is_dependent_download(state, peer, request)
@@ -86,7 +88,9 @@ class Backpressure:
         insert_bounded(self._downloads, peer, (first_epoch, state.epoch), MAX_RESPONSIVE_PEERS)
         own = self._slowdowns.get(local.node_id)
         is_expiring = own is None or own.end_epoch - state.epoch <= REQUEST_LIFETIME_EPOCHS // 2
-        if is_expiring and state.epoch - first_epoch >= MIN_DOWNLOAD_EPOCHS:
+        # Behind such a backlog, a member only loses further epochs, and soon its registration.
+        is_starved = backlog_seconds > local.timing.epoch_seconds and state.find_node_id(peer) in state.registry
+        if is_expiring and (is_starved or state.epoch - first_epoch >= MIN_DOWNLOAD_EPOCHS):
             self.handle_slowdown_request(state, local.node_id)
             self._outbox.send_message(state.registry, SlowdownRequest(), TrafficAccount.POLLING)
 
