@@ -4,7 +4,7 @@ from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 from loom_mesh.chain.candidates import LAG_EPOCHS
-from loom_mesh.chain.reachability import is_public
+from loom_mesh.chain.reachability import can_connect, is_public, split_levels
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 
@@ -25,6 +25,20 @@ def has_live_quorum(node_count: int, absent_count: int) -> bool:
 
 def select_public_nodes(accounts: Sequence[Account], node_ids: Set[int]) -> set[int]:
     return {node_id for node_id in node_ids if is_public(accounts[node_id].profile.reachability)}
+
+
+def _select_needed_public_nodes(accounts: Sequence[Account], present: Set[int], leavers: Set[int]) -> list[int]:
+    """Return the leavers without which `present` has no public node, or none in the only family of some members."""
+    if not (public_leavers := sorted(select_public_nodes(accounts, leavers))):
+        return []
+    classes = {accounts[node].profile.reachability for node in present}
+    needed: list[int] = []
+    for member_class in sorted(item for item in classes if not split_levels(item)[0]):
+        if not any(is_public(other) and can_connect(member_class, other) for other in classes):
+            needed += [
+                node for node in public_leavers if can_connect(member_class, accounts[node].profile.reachability)
+            ][:1]
+    return sorted(set(needed)) if needed or any(map(is_public, classes)) else public_leavers[:1]
 
 
 def _compute_min_size(earlier_size: int) -> int:
@@ -52,9 +66,7 @@ def select_departures(
     if len(staying) < compute_quorum(min_size):  # The whole mesh is stopping. Any quorum of it can resume the run.
         return DepartureResult([], sorted(leavers))
     result = DepartureResult([], [])
-    has_public_node = any(is_public(accounts[node].profile.reachability) for node in staying if node not in absent)
-    if (public_leavers := select_public_nodes(accounts, leavers)) and not has_public_node:
-        result.retained.append(min(public_leavers))
+    result.retained.extend(_select_needed_public_nodes(accounts, staying - absent, leavers))
     node_count, absent_count = len(registry), len(absent)
     candidates = sorted(leavers - set(result.retained), key=lambda node_id: (node_id not in absent, node_id))
     max_count = min(len(candidates), max(0, node_count - min_size))
