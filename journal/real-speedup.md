@@ -40,8 +40,8 @@ sigma of 0.5, so the mean task time is too low a roofline.
 
 - The two P5 violations at 512 nodes, and the six that we read at 64, all came in a window that spanned two of the mesh's
   epochs. The budget's and the checker's windows differ there. That is the first thing to fix.
-- The first P4 violation came from [an assumed latency](base-evidence.md). The second is open: a node that had just caught
-  up started a task 32 ms after the third later epoch was final.
+- The first P4 violation came from [an assumed latency](base-evidence.md). In the second, a node that had just caught
+  up started a task 32 ms after the third later epoch was final. That commit had no [pace on the chain](bugs/chain-pace.md) yet, which bounds such evidence.
 - The 16-node mesh shrank to 11 registered nodes, because newcomers did not finish their downloads. It then finalized nothing
   for 44 emulated minutes, and resumed by itself.
 - After 950 epochs of 64 nodes, the final check of P1 had not ended in ten minutes, and we stopped it.

@@ -26,7 +26,17 @@ full window refused the reply.
 The first version halted a mesh of three whose only public node started first: its later rounds had nobody to ask, since it needs no
 confirmation and is its own aggregator. An existing test of real processes showed that. Those rounds now ask the members again, and so does a member's poll.
 
-**Cost.** About seven queries per start instead of two. The query names what the log holds, so an honest report is now empty.
+**Cost.** About seven queries per start instead of two. The query names what the log holds, so an honest report is now empty. The queries
+are expensive after a restart of all nodes, when each needs a new path (simulated: `restart-240.toml` with the kill at block 3, seed 22):
+
+| Variant | Queried peers, sent queries | Overruns in the restart's window |
+|---|---|---|
+| All of the above | 4,567, 10,987 | 5 |
+| Nodes behind NAT sample no public nodes if there are over 36. Under a third would then ask a given one, so only the broadcast of its certificate protects | 2,678, 6,800 | 5 |
+| Also, substitutes and commit aggregators are asked only once a peer is known not to have restarted (chosen) | 2,106, 4,957 | 3; seed 21: 5 |
+| No queries, for comparison | None | 0 |
+
+The overruns are at public nodes, by up to 17%, and consist mostly of handshakes. Safety outranks the cap, so they stay open.
 
 **Not covered.** A peer that holds a signature but answers no query in time, while another member answers without it.
 

@@ -76,6 +76,7 @@ class RollbackCheck:
         self._replaced_peers: set[Peer] = set()  # They are silent or have restarted, so later candidates are asked.
         self._view_witnesses: set[Peer] = set()  # Only their reports add views, which bounds a liar's effect.
         self._needs_answer, self._round_count = False, 0
+        self._has_running_peer = False  # One has answered that has not restarted in the open epoch.
         self._unanswered_counts: Counter[Peer] = Counter()  # Of all queries. They bound the verified reports.
         self._pending_polls: dict[Peer, _PendingPoll] = {}
         self._reported_views: dict[int, int] = {}  # By the ledger's epoch.
@@ -138,7 +139,8 @@ class RollbackCheck:
         self._reported_views[local.state.epoch] = max(report.view, self._reported_views.get(local.state.epoch, 0))
         if peer in self._view_witnesses:
             self._add_views(range(max(1, report.view - VIEWS_PER_ROUND), report.view + 1))
-        if report.has_restarted and self._poller.has_running_witnesses():  # Otherwise all candidates may have.
+        self._has_running_peer |= not report.has_restarted
+        if report.has_restarted:
             self._replaced_peers.add(peer)
         else:
             self._replaced_peers.discard(peer)
@@ -199,9 +201,13 @@ class RollbackCheck:
         self._timers.schedule("round", delay, self._start_round)
 
     def _query_candidates(self) -> None:
-        local = self._local
+        """After a restart of all nodes, none holds a signature, and each further path would cost the public nodes."""
+        local, is_thorough = self._local, self._has_running_peer or self._poller.has_running_witnesses()
+        replaced_peers = self._replaced_peers if is_thorough else ()
         for topic, node_ids in self._candidates.items():
-            remaining_ids = (node_id for node_id in node_ids if local.get_peer(node_id) not in self._replaced_peers)
+            if topic[0] == Kind.COMMIT and not is_thorough:
+                continue
+            remaining_ids = (node_id for node_id in node_ids if local.get_peer(node_id) not in replaced_peers)
             for node_id in itertools.islice(remaining_ids, CELL_COPY_COUNT):
                 needs_punch = node_id not in local.state.roster.public_nodes and self._delay_factor == 1
                 attempt_count = QUERY_ATTEMPT_COUNT * (NEW_PATH_FACTOR if needs_punch else 1)
@@ -274,15 +280,17 @@ class RollbackCheck:
 
 
 def _select_polled_peers(local: LocalState, contacts: Iterable[bytes]) -> list[Peer]:
-    """Paths between two NATs are expensive, so the public nodes share the registry, and the others sample them."""
+    """Paths between two NATs are expensive, so the public nodes share the registry."""
     roster, generator = local.state.roster, random.Random(local.key.transport_secret + local.state.block_hash)
     nodes, public_nodes = roster.nodes, roster.public_nodes
     if local.node_id in public_nodes:
         count = max(MIN_POLLED_MEMBER_COUNT + 1, math.ceil(MEMBER_COVERAGE * len(nodes) / len(public_nodes)))
         start = public_nodes.index(local.node_id) * len(nodes) // len(public_nodes)
         node_ids = [*nodes[start:], *nodes[:start]][:count]
-    else:
+    elif len(public_nodes) <= 3 * MIN_POLLED_MEMBER_COUNT:  # A third of these nodes then ask each one directly.
         node_ids = generator.sample(public_nodes, min(len(public_nodes), MIN_POLLED_MEMBER_COUNT))
+    else:  # Only the broadcast of a later certificate can stop a quorum.
+        node_ids = []
     sample = [local.get_peer(node_id) for node_id in node_ids if node_id != local.node_id]
     unknown_peers = [Peer(key) for key in contacts if local.state.find_node_id(key) is None]
     return sample + unknown_peers[:MAX_POLLED_CONTACT_COUNT]
