@@ -26,7 +26,7 @@ from loom_mesh.learning.training_config import TrainingConfig
 )
 def test_forecast_does_not_understate_measured_epoch_times(node_count, settings, measured_seconds):
     config = RunConfig(mesh=MeshConfig(task_seconds=8, final_epoch=800, **settings))
-    assert 0.9 < estimate_run(config, create_plan(config, node_count)).epoch_seconds / measured_seconds < 1.2
+    assert 0.9 < estimate_run(config, create_plan(config, node_count), 5000).epoch_seconds / measured_seconds < 1.2
 
 
 @pytest.mark.parametrize(("node_count", "setting"), [(512, "payload_bytes = 12000"), (4000, "payload_bytes = 8000")])
@@ -61,11 +61,14 @@ def test_migrate_refuses_a_config_that_overfills_the_window(run_loom, create_sto
     [
         (1, 0.0066, "128 tokens: 26 ms at 5,000 tokens/s\n"),
         (8, 0.25, "1,280 tokens: 0.3 s at 5,000 tokens/s; 1,024 until"),
-        (8, 100, "8,192 tokens: 1.6 s at 5,000 tokens/s; 1,024 until"),
-        (80, 0.01, "1,280 tokens: 0.3 s at 5,000 tokens/s; 10,240 until"),
+        (8, 100, "499,968 tokens: 100.0 s at 5,000 tokens/s; 1,024 until"),
+        (80, 0.01, "128 tokens: 26 ms at 5,000 tokens/s; 10,240 until"),
     ],
 )
-def test_task_has_whole_sequences_within_the_limits_of_the_chain(run_loom, sequence_count, task_seconds, expected):
+def test_task_has_whole_sequences_within_the_limits_of_the_chain(
+    run_loom, monkeypatch, sequence_count, task_seconds, expected
+):
+    monkeypatch.setattr("loom_mesh.cli.run_file.estimate_tokens_per_second", lambda model: 5000)
     Path("run.toml").write_text(f"training.sequence_count = {sequence_count}\nmesh.task_seconds = {task_seconds}\n")
     assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
     assert expected in run_loom("plan run.toml --node-count 1").stdout
@@ -86,12 +89,39 @@ def test_join_time_is_bounded_by_the_downlink(run_loom):
     weight_bytes = 2 * config.model.parameter_count
     assert (
         weight_bytes / plan.uplink_bytes_per_second
-        < estimate_join_seconds(config, plan, estimate_run(config, plan))
+        < estimate_join_seconds(config, plan, estimate_run(config, plan, 5000))
         < math.inf
     )
-    seconds = [estimate_join_seconds(config, plan, estimate_run(config, plan), rate) for rate in (1e3, 1e7, 1e9, 1e10)]
+    seconds = [
+        estimate_join_seconds(config, plan, estimate_run(config, plan, 5000), rate) for rate in (1e3, 1e7, 1e9, 1e10)
+    ]
     assert math.inf == seconds[0] > seconds[1] > weight_bytes / 1e7 and seconds[1] > seconds[2] == seconds[3]
     assert re.search("time to join .* downlink of 400.0 kbit/s", run_loom("plan run.toml --node-count 4").stdout)
     assert re.search(
         "join +never.* downlink of 8 bit/s", run_loom("plan run.toml --node-count 4 --downlink 8bit").stdout
     )
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"), [("", "at 19,666 tokens/s"), ("node_tokens_per_second = 30_000", "at 30,000 tokens/s")]
+)
+def test_plan_and_init_assume_the_speed_for_which_the_task_is_sized(run_loom, settings, expected):
+    Path("run.toml").write_text(f"{settings}\nmesh.expected_node_count = 1\n")
+    assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
+    assert expected in run_loom("plan run.toml").stdout
+    assert expected in run_loom("init run.toml ada/member.json").stdout
+
+
+def test_genesis_has_the_plan_of_its_settings(run_loom):
+    Path("run.toml").write_text("mesh.expected_node_count = 16\nmesh.daily_traffic_bytes = 100_000_000\n")
+    assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
+    assert run_loom("init run.toml ada/member.json").exit_status == 0
+    assert run_loom("plan genesis.json") == run_loom("plan run.toml")
+
+
+def test_plan_refuses_shards_whose_vocabulary_exceeds_the_model(run_loom):
+    Path("a.py").write_text("value = 1\n" * 1000)
+    assert run_loom("data prepare a.py --output-directory shards").exit_status == 0
+    Path("run.toml").write_text('model.vocabulary_size = 128\n[data]\nsource = "shards"\nlocation = "shards"\n')
+    result = run_loom("plan run.toml --node-count 1")
+    assert result.exit_status == 2 and "vocabulary_size" in result.stderr

@@ -75,7 +75,8 @@ def test_task_fills_the_link_time_unless_its_size_is_set(run_loom, initialized_r
     token_count = genesis.config.training.get_task_token_count(genesis.config.model)
     assert token_count / (2 * genesis.plan.roofline_epoch_seconds) == pytest.approx(expected_speed, rel=0.02)
     assert bool(genesis.config.mesh.max_task_seconds) == (not settings)
-    assert run_loom("plan sized.toml --node-count 1") == run_loom("plan sized/genesis.json")
+    option = f"--tokens-per-second {expected_speed}" if settings else ""  # A genesis stores only the fixed size.
+    assert run_loom("plan sized.toml --node-count 1") == run_loom(f"plan sized/genesis.json {option}")
 
 
 @pytest.mark.parametrize(
@@ -88,7 +89,7 @@ def test_task_fills_the_link_time_unless_its_size_is_set(run_loom, initialized_r
 )
 def test_plan_names_what_limits_the_epoch_time(run_loom, settings, expected):
     Path("run.toml").write_text(f"mesh.pipeline_depth = 3\n{settings}\n")
-    assert expected in run_loom("plan run.toml --node-count 64").stdout
+    assert expected in run_loom("plan run.toml --node-count 64 --tokens-per-second 5000").stdout
 
 
 def test_plan_accepts_a_scenario(run_loom):

@@ -10,13 +10,16 @@ MAX_USEFUL_PASS_COUNT = 4  # Up to here, repeated tokens train about as well as 
 _LABEL = "Passes over the corpus"
 
 
-def print_with_corpus_passes(fields: list[tuple[str, object]], config: RunConfig, forecast: Forecast) -> None:
-    """Print `fields` and the passes over each data set, then a warning for each that the run repeats too often."""
+def print_with_corpus_passes(fields: list[tuple[str, object]], config: RunConfig, forecast: Forecast) -> bool:
+    """Print `fields` and the passes over each data set, then a warning for each that the run repeats too often.
+
+    Return whether the run has stored data, and this machine can read it.
+    """
     try:
         token_counts = count_training_tokens(config.data)
     except (ValueError, OSError) as error:  # A plan may precede its data.
         print_fields([*fields, (_LABEL, f"unknown: {describe_error(error)}")])
-        return
+        return False
     mixture, epoch_count = config.data.mixture, get_epoch_count(config)
     total_weight = sum(item.weight for item in mixture)
     shares = {repr(item.directory): item.weight / total_weight for item in mixture} or {"the data": 1.0}
@@ -36,3 +39,4 @@ def print_with_corpus_passes(fields: list[tuple[str, object]], config: RunConfig
     print_fields([*fields, *rows])
     for warning in warnings:
         print_warning(warning)
+    return bool(token_counts)

@@ -13,7 +13,6 @@ from loom_mesh.learning.memory import estimate_memory
 from loom_mesh.overlay.timing import TimingEstimator
 from loom_mesh.sync.catch_up.server import MIN_LIMITED_SERVER_COUNT
 
-DEFAULT_TOKENS_PER_SECOND = 5000  # One GPU on the 1.3B model.
 LINK_UTILIZATION = 0.5  # Uneven links, repairs and silent attackers take the rest.
 DOWNLINK_UTILIZATION = 0.75  # Concurrent senders overflow its queue, and repeat a third of their bytes.
 TRANSFER_FACTOR = 3  # From the release of the sketches until a quorum holds the delta, in roofline epoch times.
@@ -76,7 +75,7 @@ def _count_task_tokens(
 def estimate_run(
     config: RunConfig,
     plan: Plan,
-    tokens_per_second: float = DEFAULT_TOKENS_PER_SECOND,
+    tokens_per_second: float,
     downlink_bytes_per_second: float | None = None,
 ) -> Forecast:
     """By default, the downlinks have the rate of the planned uplink."""

@@ -9,12 +9,12 @@ from loom_mesh.chain.genesis import Member, create_genesis
 from loom_mesh.chain.planner import check_window_fits
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli.corpus_passes import print_with_corpus_passes
-from loom_mesh.cli.files import read_json, write_json
+from loom_mesh.cli.files import parse_toml, read_json, write_json
 from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.plan import describe_task
 from loom_mesh.cli.run_checks import check_distinct_addresses, pin_usable_data
-from loom_mesh.cli.run_file import read_run_config
+from loom_mesh.cli.run_file import convert_run_file
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.node.key_file import create_key_file, read_key_file
@@ -41,7 +41,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     if genesis_path.exists():
         advice = "delete it if its run has not started, or select another --output-directory"
         raise FileExistsError(f"{genesis_path} already exists; {advice}")
-    config = read_run_config(arguments.config, member_count=len(arguments.members))
+    config, speed = convert_run_file(
+        parse_toml(arguments.config), arguments.config, member_count=len(arguments.members)
+    )
     members = [read_json(path, Member) for path in arguments.members]
     check_distinct_addresses(members)
     pinned_data = pin_usable_data(config.data, config.model)
@@ -55,7 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     if not key_path.exists():
         create_key_file(key_path, secret)
     write_json(genesis_path, genesis, is_exclusive=True)
-    forecast = estimate_run(genesis.config, genesis.plan)
+    forecast = estimate_run(genesis.config, genesis.plan, speed)
     print_with_corpus_passes(
         [
             ("Run id", genesis.run_id.hex()),

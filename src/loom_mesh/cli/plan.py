@@ -23,12 +23,19 @@ from loom_mesh.cli import resources
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.corpus_passes import print_with_corpus_passes
 from loom_mesh.cli.files import parse_toml, read_json
-from loom_mesh.cli.forecast import DEFAULT_TOKENS_PER_SECOND, Forecast, estimate_join_seconds, estimate_run
+from loom_mesh.cli.forecast import Forecast, estimate_join_seconds, estimate_run
 from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate
 from loom_mesh.cli.options import parse_count, parse_path, parse_rate
-from loom_mesh.cli.run_file import read_run_config, replace_node_count
+from loom_mesh.cli.run_file import (
+    RunSettings,
+    convert_run_file,
+    estimate_tokens_per_second,
+    infer_tokens_per_second,
+    replace_node_count,
+)
 from loom_mesh.cli.speedup_model import SPEED_SIGMA, count_target_tokens, estimate_pace_share
 from loom_mesh.cli.tuning import size_following_task, tune_run
+from loom_mesh.learning.data.dataset import open_dataset
 from loom_mesh.testbed.scenario import Scenario
 
 COMPARED_HOSTILE_FRACTIONS = (0, 0.02, 0.05, 0.1, 0.15, 0.2)
@@ -41,13 +48,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--node-count",
         type=parse_count,
         metavar="N",
-        help="default: mesh.expected_node_count, or the founders of a genesis",
+        help="default: mesh.expected_node_count, or else the founders of a genesis",
     )
     parser.add_argument(
         "--tokens-per-second",
         type=parse_count,
         metavar="N",
-        help=f"training speed of a typical node, as `loom doctor` measures it (default: {DEFAULT_TOKENS_PER_SECOND})",
+        help="training speed of a typical node, as `loom doctor` measures it "
+        "(default: node_tokens_per_second, or an estimate for the model)",
     )
     parser.add_argument(
         "--node-downlink", type=parse_rate, metavar="RATE", help="of a typical node (default: the run's uplink)"
@@ -58,31 +66,37 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    config, node_count, scenario = _load_config(arguments.config, arguments.node_count)
+    (config, planned_speed), node_count, scenario = _load_config(arguments.config, arguments.node_count)
     plan = create_plan(config, node_count)
-    speed = arguments.tokens_per_second or (scenario and scenario.cpu.tokens_per_second) or DEFAULT_TOKENS_PER_SECOND
+    speed = arguments.tokens_per_second or planned_speed
     downlink = arguments.node_downlink or (scenario and (scenario.network.downlink_bits_per_second or math.inf)) or 0
     forecast = estimate_run(config, plan, speed, downlink / 8)
     fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast, arguments.downlink)
     fields += list_uneven_fields(config, plan, forecast) + list_traffic_fields(config, plan, forecast)
     fields += list_trust_fields(config, plan)
-    print_with_corpus_passes(fields, config, forecast)
+    if print_with_corpus_passes(fields, config, forecast):
+        open_dataset(
+            config.data, config.model.vocabulary_size
+        )  # Otherwise the plan is for a model that cannot read it.
     check_window_fits(plan)
     return 0
 
 
-def _load_config(path: Path, node_count: int | None) -> tuple[RunConfig, int, Scenario | None]:
+def _load_config(path: Path, node_count: int | None) -> tuple[RunSettings, int, Scenario | None]:
     """Return the settings of the genesis, the number of its founders, and the scenario if `path` is one."""
     if path.suffix.lower() == ".json":
         genesis = read_json(path, Genesis)
-        return replace_node_count(genesis.config, node_count or len(genesis.members), path), len(genesis.members), None
-    if parse_toml(path).keys() >= {"node_count", "duration_epochs"}:
+        config = replace_node_count(genesis.config, node_count or genesis.plan.node_count, path)
+        return RunSettings(config, infer_tokens_per_second(config)), len(genesis.members), None
+    if (document := parse_toml(path)).keys() >= {"node_count", "duration_epochs"}:
         from loom_mesh.testbed.hosts import create_run_config  # It imports the whole node.
 
         scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
-        return create_run_config(replace(scenario, time_compression=1)), scenario.node_count, scenario
-    config = read_run_config(path, node_count=node_count)
-    return config, config.mesh.expected_node_count or 0, None
+        config = create_run_config(replace(scenario, time_compression=1))
+        speed = scenario.cpu.tokens_per_second or estimate_tokens_per_second(config.model)
+        return RunSettings(config, speed), scenario.node_count, scenario
+    settings = convert_run_file(document, path, node_count=node_count)
+    return settings, settings.config.mesh.expected_node_count or 0, None
 
 
 def describe_task(config: RunConfig, forecast: Forecast) -> str:

@@ -1,7 +1,7 @@
 """Reads an operator's TOML file, and derives the task and the payload that it leaves open."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, NamedTuple
 
 from msgspec import Meta
 from msgspec.structs import asdict, replace
@@ -25,19 +25,46 @@ class RunFile(RunConfig, frozen=True, forbid_unknown_fields=True):
     node_tokens_per_second: Annotated[float, Meta(gt=0, le=1e9)] | None = None
 
 
+class RunSettings(NamedTuple):
+    config: RunConfig
+    tokens_per_second: float  # Of a typical node. The task is sized for it, and every forecast assumes it.
+
+
 def estimate_tokens_per_second(model: ModelConfig) -> float:
     speed = CPU_CORE_SPEED if model.parameter_count <= MAX_CPU_PARAMETER_COUNT else GPU_SPEED
     return speed / max(model.parameter_count, MIN_EFFECTIVE_PARAMETER_COUNT)
 
 
+def infer_tokens_per_second(config: RunConfig) -> float:
+    """Return the speed that the settings of a genesis imply. A task of a fixed size has none, so it is the model's."""
+    speed, seconds = estimate_tokens_per_second(config.model), config.mesh.task_seconds
+    token_count = config.training.get_task_token_count(config.model)
+    if seconds and abs(speed * seconds - token_count) >= config.model.sequence_length:
+        return token_count / seconds
+    return speed
+
+
 def read_run_config(
     path: Path, *, member_count: int | None = None, node_count: int | None = None, group_count: int | None = None
 ) -> RunConfig:
+    document = parse_toml(path)
+    return convert_run_file(
+        document, path, member_count=member_count, node_count=node_count, group_count=group_count
+    ).config
+
+
+def convert_run_file(
+    document: dict[str, Any],
+    path: Path,
+    *,
+    member_count: int | None = None,
+    node_count: int | None = None,
+    group_count: int | None = None,
+) -> RunSettings:
     """`node_count` replaces `mesh.expected_node_count`, and `member_count` applies if neither is set.
 
     `group_count` replaces `mesh.group_count`. Without a `node_count`, it also selects a registry of full groups.
     """
-    document = parse_toml(path)
     values = asdict(convert_document(document, RunFile, path))
     node_tokens_per_second = values.pop("node_tokens_per_second")
     config = RunConfig(**values)
@@ -62,9 +89,8 @@ def read_run_config(
         mesh = sized.mesh if is_following else replace(candidate.mesh, min_task_seconds=config.mesh.min_task_seconds)
         return replace(sized, mesh=mesh, training=config.training if stated_names else sized.training)
 
-    return convert_document(
-        asdict(tune_run(config, planned_count, tokens_per_second, size_task).config), RunConfig, path
-    )
+    config = tune_run(config, planned_count, tokens_per_second, size_task).config
+    return RunSettings(convert_document(asdict(config), RunConfig, path), tokens_per_second)
 
 
 def replace_node_count(config: RunConfig, node_count: int, path: Path) -> RunConfig:
