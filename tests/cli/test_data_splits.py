@@ -58,3 +58,28 @@ def test_init_warns_of_a_split_in_a_directory_source(run_loom):
     assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
     result = run_loom("init run.toml ada/member.json")
     assert result.exit_status == 0 and "validation splits" in result.stderr and "test.txt" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("pattern", "training_names", "excluded_names"),
+    [
+        ("*/*.jsonl", ["train/0.jsonl"], ["test/0.jsonl", "validation/0.jsonl"]),
+        ("*/*.jsonl", ["main/0.jsonl"], ["test/0.jsonl"]),
+        ("*/*/*.jsonl", ["train_sft/py/0.jsonl"], ["test_sft/py/0.jsonl"]),
+        ("*/*", ["train/py/0.jsonl"], ["test/py/0.jsonl"]),
+        ("**/*.jsonl", ["train.jsonl"], ["test/0.jsonl", "test/1.jsonl"]),
+        ("*/*", ["dev/project/0.jsonl", "data/1.jsonl"], []),
+    ],
+)
+def test_directories_above_expanded_inputs_name_their_split(run_loom, pattern, training_names, excluded_names):
+    create_files(names := training_names + excluded_names)
+    assert run_loom("data prepare --output-directory shards", *Path("corpus").glob(pattern)).exit_status == 0
+    assert list_stored_names(names) == training_names
+
+
+def test_current_directory_names_its_split(run_loom, monkeypatch):
+    create_files(names := ["train/0.jsonl", "test/0.jsonl"])
+    with monkeypatch.context() as context:
+        context.chdir("corpus/test")
+        assert run_loom("data prepare . ../train --output-directory ../../shards").exit_status == 0
+    assert list_stored_names(names) == names[:1]

@@ -126,3 +126,18 @@ def test_own_export_and_its_resaved_tokenizer_are_accepted(tmp_path):
         (tmp_path / "data/model.safetensors").unlink()
         assert import_model(tmp_path / "export", tmp_path / "data")[0] == model
         transformers.AutoTokenizer.from_pretrained(tmp_path / "export").save_pretrained(tmp_path / "export")
+
+
+@pytest.mark.parametrize(
+    ("model_tokens", "data_tokens"), [(["<tool>", "    "], ["    "]), (["    "], []), ([], ["    "])]
+)
+def test_other_added_tokens_are_refused(tmp_path, model_tokens, data_tokens):
+    for name, tokens in (("model", model_tokens), ("data", data_tokens)):
+        document = json.loads((path := tmp_path / name / "tokenizer.json").read_text())
+        template = document["added_tokens"][0] | {"special": False}
+        document["added_tokens"] += [
+            template | {"id": index, "content": text} for index, text in enumerate(tokens, 256)
+        ]
+        path.write_text(json.dumps(document))
+    with pytest.raises(DataError, match="another tokenizer"):
+        import_model(tmp_path / "model", tmp_path / "data")

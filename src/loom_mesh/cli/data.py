@@ -77,6 +77,7 @@ def _prepare_data(arguments: argparse.Namespace) -> None:
     )
     for message in messages:
         print(f"loom data: warning: {escape_text(message)}", file=sys.stderr)
+    converted_count = summary.converted_document_count
     omitted_files = ", ".join(f"{count:,} {kind}" for kind, count in summary.omitted_file_counts.most_common())
     print_fields(
         [
@@ -84,6 +85,7 @@ def _prepare_data(arguments: argparse.Namespace) -> None:
             ("Dropped", f"{summary.duplicate_document_count:,} duplicate, {summary.empty_document_count:,} empty"),
             ("Skipped files", f"{len(summary.skipped_file_errors):,}"),
             ("Skipped records", f"{len(summary.skipped_record_errors):,}"),
+            *[("Line endings", f"converted to LF in {converted_count:,} documents")] * bool(converted_count),
             ("Not read", omitted_files or "0"),
             *[("Excluded", excluded_files)] * bool(summary.excluded_paths),
             ("Tokens", f"{summary.token_count:,}"),

@@ -15,7 +15,7 @@ from loom_mesh.learning.data.dataset import (
 )
 from loom_mesh.learning.data.directory import check_encodings
 from loom_mesh.learning.data.source_files import find_files
-from loom_mesh.learning.data.splits import find_non_training_files, get_split_path
+from loom_mesh.learning.data.splits import SplitPath, find_non_training_files, list_split_prefixes
 from loom_mesh.learning.model_config import ModelConfig
 from loom_mesh.network.udp import format_address
 
@@ -34,8 +34,9 @@ def pin_usable_data(data: DataConfig, model: ModelConfig) -> DataConfig:
     check_data_fits_model(data, model.vocabulary_size, model.sequence_length)  # Pinning has removed the credentials.
     if data.source == "directory":
         check_encodings(directory := Path(pinned_data.location), data.file_suffixes)
-        split_paths = {path: get_split_path(path, directory) for path in find_files(directory, data.file_suffixes)}
-        if paths := find_non_training_files(split_paths).evaluation_paths:
+        (prefix,), files = list_split_prefixes([directory]), find_files(directory, data.file_suffixes)
+        split_paths = [SplitPath(str(path), [*prefix, *path.relative_to(directory).parts]) for path in files]
+        if paths := find_non_training_files(lambda: split_paths).evaluation_paths:
             print_warning(
                 f"data.source='directory' trains on test or validation splits: {format_paths(paths)}; "
                 "`loom data prepare` excludes them"

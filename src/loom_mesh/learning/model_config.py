@@ -11,8 +11,9 @@ import msgspec
 from loom_mesh.learning.ranges import check_ranges
 
 # 2**17 is the longest reduction of 8-bit products that fits an int32 accumulator.
+MAX_VOCABULARY_SIZE = 2**17
 _INCLUSIVE_RANGES = {
-    "vocabulary_size": (2, 2**17),
+    "vocabulary_size": (2, MAX_VOCABULARY_SIZE),
     "width": (2, 2**15),
     "hidden_width": (1, 2**16),
     "layer_count": (1, 2**10),

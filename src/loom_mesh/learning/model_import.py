@@ -83,10 +83,25 @@ def _read_vocabulary_and_merges(document: dict[str, Any]) -> tuple[object, objec
     return byte_tokenizer["model"]["vocab"] if is_exported else model["vocab"], merges
 
 
+def _have_same_added_tokens(first: dict[str, Any], second: dict[str, Any]) -> bool:
+    """No text encodes to a special token, so one of the tokenizers may lack it. Its id must have no other meaning."""
+    first_tokens, second_tokens = (
+        {item["id"]: item for item in document.get("added_tokens", ())} for document in (first, second)
+    )
+    return all(
+        first_tokens[token_id]["content"] == second_tokens[token_id]["content"]
+        if token_id in first_tokens and token_id in second_tokens
+        else token["special"]
+        for token_id, token in (first_tokens | second_tokens).items()
+    )
+
+
 def _have_same_tokenizer(directories: tuple[Path, Path], separator_token: str) -> bool:
     """One normalizer or pre-tokenizer has several stored forms, so those are compared by their results."""
     first, second = map(read_tokenizer_file, directories)
     if _read_vocabulary_and_merges(first) != _read_vocabulary_and_merges(second):
+        return False
+    if not _have_same_added_tokens(first, second):
         return False
     if all(first.get(name) == second.get(name) for name in ("normalizer", "pre_tokenizer")):
         return True

@@ -2,20 +2,19 @@
 
 import codecs
 import contextlib
-import functools
-import gzip
 import io
 import json
 import re
 import sys
 import zlib
-from collections.abc import Callable, Collection, Generator, Iterator
+from collections.abc import Collection, Generator, Iterator
 from pathlib import Path
-from typing import IO, Any, TypeAlias
+from typing import IO, Any
 
 import msgspec
 
 from loom_mesh.learning.data.config import DataError
+from loom_mesh.learning.data.gzip_reader import GzipReader
 from loom_mesh.learning.data.optional_dependency import import_data_dependency
 from loom_mesh.learning.data.source_files import has_suffix
 
@@ -38,9 +37,6 @@ _LENIENT_DECODER = json.JSONDecoder(parse_int=lambda digits: 0)
 _NOT_WHITESPACE = re.compile(r"\S")
 
 
-ChunkReader: TypeAlias = Callable[[], Iterator[str]]  # Each call yields the text of one document anew.
-
-
 class UnusableFileError(DataError):
     """A source file is not UTF-8 text, or a data file has no record."""
 
@@ -53,35 +49,52 @@ class SingleValueError(NoCorpusError):
     """A JSON file holds no sequence of objects. Source trees are full of files like package-lock.json."""
 
 
-def read_documents(path: Path, text_field: str | None) -> Generator[tuple[ChunkReader, int], None, None]:
+class RecordText:
+    def __init__(self, text: str) -> None:
+        self.has_converted_line_endings = "\r\n" in text
+        self._text = text.removeprefix("\ufeff").replace("\r\n", "\n")
+
+    def read_chunks(self) -> Iterator[str]:
+        return (self._text[start : start + MAX_CHUNK_LENGTH] for start in range(0, len(self._text), MAX_CHUNK_LENGTH))
+
+
+class FileText:
+    def __init__(self, path: Path) -> None:
+        self.has_converted_line_endings = False  # Known after the last chunk.
+        self._path = path
+
+    def read_chunks(self) -> Iterator[str]:
+        with self._path.open(encoding="utf-8-sig") as file:
+            try:
+                while text := file.read(MAX_CHUNK_LENGTH):
+                    if "\0" in text:
+                        raise UnusableFileError(f"{self._path} is not UTF-8 text: it contains NUL bytes")
+                    yield text
+            except UnicodeDecodeError as error:
+                raise UnusableFileError(f"{self._path} is not UTF-8 text: {error}") from error
+            self.has_converted_line_endings = file.newlines not in (None, "\n")
+
+
+DocumentText = RecordText | FileText  # Each call of `read_chunks` yields the text anew.
+
+
+def read_documents(
+    path: Path, text_field: str | None, is_json: bool = False
+) -> Generator[tuple[DocumentText, int], None, None]:
     """Yield each record of a JSON or Parquet file, or any other file as one document, with the bytes consumed so far.
 
-    The text has no byte order mark, and LF for line endings. Bytes of a record that are not UTF-8 become surrogates.
+    The suffix selects the format, unless `is_json` is set. The text has no byte order mark, and LF for line endings.
+    Bytes of a record that are not UTF-8 become surrogates.
     """
-    if not has_suffix(path.name, [*JSON_SUFFIXES, PARQUET_SUFFIX]):
-        yield functools.partial(_read_source_file, path), path.stat().st_size
+    is_json, has_records = is_json or has_suffix(path.name, JSON_SUFFIXES), False
+    if not (is_json or has_suffix(path.name, [PARQUET_SUFFIX])):
+        yield FileText(path), path.stat().st_size
         return
-    read_records, has_records = _read_json if has_suffix(path.name, JSON_SUFFIXES) else _read_parquet, False
-    for text, offset in read_records(path, text_field):
+    for text, offset in (_read_json if is_json else _read_parquet)(path, text_field):
         has_records = True
-        yield functools.partial(_cut_chunks, (text or "").removeprefix("\ufeff").replace("\r\n", "\n")), offset
+        yield RecordText(text or ""), offset
     if not has_records:
         raise UnusableFileError(f"{path} holds no record")
-
-
-def _cut_chunks(text: str) -> Iterator[str]:
-    return (text[start : start + MAX_CHUNK_LENGTH] for start in range(0, len(text), MAX_CHUNK_LENGTH))
-
-
-def _read_source_file(path: Path) -> Iterator[str]:
-    with path.open(encoding="utf-8-sig") as file:
-        try:
-            while text := file.read(MAX_CHUNK_LENGTH):
-                if "\0" in text:
-                    raise UnusableFileError(f"{path} is not UTF-8 text: it contains NUL bytes")
-                yield text
-        except UnicodeDecodeError as error:
-            raise UnusableFileError(f"{path} is not UTF-8 text: {error}") from error
 
 
 class _JsonLinesReader:
@@ -182,7 +195,7 @@ def _resembles_corpus(head: bytes, text_field: str | None, is_malformed: bool) -
 def _read_json(path: Path, text_field: str | None) -> Iterator[tuple[str | None, int]]:
     try:
         yield from _read_json_records(path, text_field)
-    except (EOFError, gzip.BadGzipFile, zlib.error, zstd.ZstdError) as error:
+    except (EOFError, zlib.error, zstd.ZstdError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
 
 
@@ -192,7 +205,7 @@ def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str
         if has_suffix(path.name, [".gz"]):
             if path.is_file() and not path.stat().st_size:
                 raise DataError(f"cannot read {path}: it is empty, which no gzip file is")
-            stream = gzip.GzipFile(fileobj=file)
+            stream = GzipReader(file)
         elif has_suffix(path.name, [".zst", ".zstd"]):
             stream = zstd.ZstdFile(file, options={zstd.DecompressionParameter.window_log_max: 31})
         stream = io.BufferedReader(stream, _READ_LENGTH)
@@ -207,7 +220,7 @@ def _read_json_records(path: Path, text_field: str | None) -> Iterator[tuple[str
                     raise ValueError(f"found {type(record).__name__}")
                 text_field = _select_text_field(record, text_field, origin)
                 if record_index % _PROGRESS_RECORD_COUNT == 0:
-                    file_offset = file.tell()
+                    file_offset = file.tell() if file.seekable() else 0
                 yield _validate_text(record[text_field], text_field, origin), file_offset
                 has_records = True
         except (ValueError, RecursionError) as error:

@@ -1,5 +1,6 @@
 """Tokenizing a user's file or directory for evaluation, in order and without deduplication."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -14,10 +15,11 @@ from loom_mesh.learning.data.documents import JSON_SUFFIXES, PARQUET_SUFFIX, Unu
 from loom_mesh.learning.data.encoding import Document, batch_items, encode_documents
 from loom_mesh.learning.data.prepare import BATCH_BYTES, DOCUMENT_OVERHEAD_BYTES
 from loom_mesh.learning.data.shard_format import MANIFEST_FILE_NAME, TOKENIZER_FILE_NAME, compute_token_width
-from loom_mesh.learning.data.source_files import find_files
+from loom_mesh.learning.data.source_files import find_files, has_suffix
 from loom_mesh.learning.data.tokenizer import Tokenizer
 
 FILE_SUFFIXES = (*SOURCE_FILE_SUFFIXES, *JSON_SUFFIXES, PARQUET_SUFFIX)
+_JSON_RECORD_START = re.compile(r'\s*(\[\s*)?\{\s*"')
 
 
 class EvaluationSet(NamedTuple):
@@ -77,10 +79,17 @@ def _encode_file(
 
 
 def _read_chunks(path: Path, text_field: str | None) -> Iterator[Document]:
-    """Read each document once, so that `path` may be a pipe."""
-    for record_number, (read_chunks, _) in enumerate(read_documents(path, text_field), start=1):
-        chunks, is_first_chunk = read_chunks(), True
+    """Read each document once, so that `path` may be a pipe. Without a known suffix, `text_field` selects JSON."""
+    has_known_format = has_suffix(path.name, FILE_SUFFIXES)
+    is_json = text_field is not None and not has_known_format
+    for record_number, (document, _) in enumerate(read_documents(path, text_field, is_json), start=1):
+        chunks, is_first_chunk = document.read_chunks(), True
         text = next(chunks, None)
+        if text and not (has_known_format or is_json) and _JSON_RECORD_START.match(text):
+            raise DataError(
+                f"{path} starts like JSON records, but has no known suffix; pass --text-field to read the records, "
+                "or save it as a .txt file to read it whole"
+            )
         while text:
             next_text = next(chunks, None)
             yield Document(text, b"", path, record_number, is_first_chunk, next_text is None)

@@ -10,4 +10,7 @@ def import_data_dependency(module_name: str, extra: str = "data") -> ModuleType:
     try:
         return importlib.import_module(module_name)
     except ImportError as error:
-        raise DataError(f"cannot import {module_name} ({error}); run: pip install 'loom-mesh[{extra}]'") from error
+        raise DataError(
+            f"cannot import {module_name} ({error}); it is part of 'loom-mesh[{extra}]', so repeat the command that "
+            f"installed this release with [{extra}] after the wheel's file name"
+        ) from error

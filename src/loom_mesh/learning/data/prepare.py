@@ -18,20 +18,21 @@ from loom_mesh.learning.data.config import SOURCE_FILE_SUFFIXES, DataError
 from loom_mesh.learning.data.documents import (
     JSON_SUFFIXES,
     PARQUET_SUFFIX,
-    ChunkReader,
+    DocumentText,
     NoCorpusError,
     SingleValueError,
     UnusableFileError,
     read_documents,
 )
 from loom_mesh.learning.data.encoding import Document, EncodedBatch, batch_items, encode_documents
+from loom_mesh.learning.data.input_files import InputFiles, open_input_files
 from loom_mesh.learning.data.output_directory import create_output_directory
 from loom_mesh.learning.data.sampling import count_validation_tokens
 from loom_mesh.learning.data.shard_format import MAX_SHARD_TOKEN_BYTES, Manifest
 from loom_mesh.learning.data.shard_writer import ShardWriter
-from loom_mesh.learning.data.source_files import find_files, has_suffix
-from loom_mesh.learning.data.splits import find_non_training_files, get_split_path
+from loom_mesh.learning.data.splits import find_non_training_files
 from loom_mesh.learning.data.tokenizer import ByteTokenizer, HuggingFaceTokenizer, Tokenizer
+from loom_mesh.learning.model_config import MAX_VOCABULARY_SIZE
 
 BATCH_BYTES = 2**22
 DOCUMENT_OVERHEAD_BYTES = 256  # It bounds the objects in a batch of very short documents.
@@ -53,6 +54,7 @@ class PreparationSummary:
     document_count: int = 0
     duplicate_document_count: int = 0
     empty_document_count: int = 0
+    converted_document_count: int = 0  # Their line endings were converted to LF.
     unknown_token_count: int = 0
     altered_document_count: int = 0  # Their tokens do not decode to their text.
     alteration_messages: list[str] = field(default_factory=list)
@@ -62,16 +64,25 @@ class PreparationSummary:
     omitted_file_counts: collections.Counter[str] = field(default_factory=collections.Counter)  # By suffix or kind.
     excluded_paths: list[Path] = field(default_factory=list)  # Evaluation splits and data set cards.
     included_evaluation_paths: list[Path] = field(default_factory=list)
-    file_token_counts: collections.Counter[Path] = field(default_factory=collections.Counter)  # In stream order.
+    # In stream order, the files that lie entirely in the validation split, with their ranges of tokens.
+    held_out_ranges: collections.deque[tuple[str, int, int]] = field(default_factory=collections.deque)
+    _last_path: Path | None = None
+
+    def add_tokens(self, path: Path, token_count: int) -> None:
+        start = self.token_count
+        if self._last_path == path and self.held_out_ranges:
+            start = self.held_out_ranges.pop()[1]
+        elif self._last_path == path:  # It starts in the training split.
+            start = -1
+        self._last_path, self.token_count = path, self.token_count + token_count
+        self.held_out_ranges.append((str(path), start, self.token_count))
+        training_count = self.token_count - count_validation_tokens(self.token_count)  # It never falls.
+        while self.held_out_ranges and self.held_out_ranges[0][1] < training_count:
+            self.held_out_ranges.popleft()
 
     def list_held_out_files(self) -> list[Path]:
         """Return the files that lie entirely in the validation split, the largest first."""
-        paths, remaining_count = [], count_validation_tokens(self.token_count)
-        for path, token_count in reversed(self.file_token_counts.items()):
-            if (remaining_count := remaining_count - token_count) < 0:
-                break
-            paths.append(path)
-        return sorted(paths, key=self.file_token_counts.__getitem__, reverse=True)
+        return [Path(path) for path, _, _ in sorted(self.held_out_ranges, key=lambda item: item[1] - item[2])]
 
     def skip_record(self, path: Path, record_number: int, reason: str) -> None:
         self.skipped_record_errors.append(f"{path}, record {record_number}: {reason}")
@@ -104,16 +115,21 @@ def prepare_shards(
     if not 0 <= (fill_in_middle_rate or 0) <= 1:
         raise DataError(f"{fill_in_middle_rate=} must be between 0 and 1")
     summary = PreparationSummary()
-    paths = _list_input_files(input_paths, file_suffixes, text_field, keep_all_splits, summary)
     encoder: Tokenizer = ByteTokenizer()
     if tokenizer is not None:
         encoder = HuggingFaceTokenizer(tokenizer, separator_token, fill_in_middle_rate is not None)
+    if (vocabulary_size := encoder.vocabulary_size) > MAX_VOCABULARY_SIZE:
+        raise DataError(f"tokenizer={str(tokenizer)!r} has {vocabulary_size=}, above {MAX_VOCABULARY_SIZE=} of a model")
     summary.vocabulary_size = encoder.vocabulary_size
     token_width_bytes = shard_format.compute_token_width(encoder.vocabulary_size)
     encode_batch = functools.partial(encode_documents, encoder, fill_in_middle_rate or 0.0)
 
-    with create_output_directory(output_directory) as staging_directory:
-        records = _read_files(paths, set(input_paths), text_field, summary, show_progress)
+    with contextlib.ExitStack() as cleanup:
+        files = cleanup.enter_context(open_input_files())
+        files.add_inputs(input_paths, file_suffixes, summary.omitted_file_counts)
+        _exclude_non_training_files(files, text_field, keep_all_splits, summary)
+        staging_directory = cleanup.enter_context(create_output_directory(output_directory))
+        records = _read_files(files, set(input_paths), text_field, summary, show_progress)
         documents = _deduplicate_documents(records, encode_batch, summary)
         token_chunks = _collect_tokens(
             _map_ahead(encode_batch, _batch_documents(documents), CONCURRENT_BATCH_COUNT), summary
@@ -123,7 +139,7 @@ def prepare_shards(
             shards = writer.finish_shards()
         if not shards:
             causes = [
-                f"the {len(paths)} input files contain no text",
+                f"the {files.count_files()} input files contain no text",
                 *(f"{path} is read only with --keep-all-splits" for path in summary.excluded_paths[:3]),
                 *(summary.skipped_file_errors + summary.skipped_record_errors)[:3],
             ]
@@ -142,58 +158,37 @@ def prepare_shards(
         (staging_directory / shard_format.MANIFEST_FILE_NAME).write_bytes(manifest_content)
 
     summary.content_hash = hashlib.sha256(manifest_content).hexdigest()
-    summary.token_count, summary.shard_count = sum(shard.token_count for shard in shards), len(shards)
+    summary.shard_count = len(shards)
     return summary
 
 
-def _list_input_files(
-    input_paths: Sequence[Path],
-    file_suffixes: Sequence[str],
-    text_field: str | None,
-    keep_all_splits: bool,
-    summary: PreparationSummary,
-) -> list[Path]:
-    """Order files by the hash of their relative path, so that the validation split is a random sample of files."""
-    sort_keys, split_paths = {}, {}
-    for input_path in input_paths:
-        root_directory = input_path if input_path.is_dir() else input_path.parent
-        paths = (
-            find_files(input_path, file_suffixes, summary.omitted_file_counts) if input_path.is_dir() else [input_path]
-        )
-        for path in paths:
-            if not path.exists():
-                raise FileNotFoundError(f"input path {path} does not exist")
-            if not has_suffix(path.name, file_suffixes):
-                raise DataError(f"input file {path} has none of the suffixes {' '.join(file_suffixes)}")
-            relative_path = path.relative_to(root_directory).as_posix()
-            sort_keys[path] = hashlib.sha256(relative_path.encode(errors="surrogateescape")).digest()
-            split_paths[path] = get_split_path(path, input_path)
-    evaluation_paths, card_paths = find_non_training_files(split_paths, text_field)
-    if keep_all_splits or len(evaluation_paths) + len(card_paths) == len(sort_keys):
+def _exclude_non_training_files(
+    files: InputFiles, text_field: str | None, keep_all_splits: bool, summary: PreparationSummary
+) -> None:
+    evaluation_paths, card_paths = find_non_training_files(files.iterate_split_paths, text_field)
+    if keep_all_splits or len(evaluation_paths) + len(card_paths) == files.count_files():
         summary.included_evaluation_paths, evaluation_paths = evaluation_paths, []
     summary.excluded_paths = [] if keep_all_splits else evaluation_paths + card_paths
-    excluded_paths = set(summary.excluded_paths)
-    return sorted((path for path in sort_keys if path not in excluded_paths), key=sort_keys.__getitem__)
+    files.remove_files(summary.excluded_paths)
 
 
 def _read_files(
-    paths: Sequence[Path],
+    files: InputFiles,
     named_paths: set[Path],
     text_field: str | None,
     summary: PreparationSummary,
     show_progress: bool,
-) -> Iterator[tuple[ChunkReader, Path, int]]:
+) -> Iterator[tuple[DocumentText, Path, int]]:
     """Skip a file that is no corpus, unless it is in `named_paths`, or such files are most of the input."""
-    file_sizes, skipped_bytes = [path.stat().st_size for path in paths], 0
-    total_bytes = sum(file_sizes)
+    total_bytes, skipped_bytes = files.count_bytes(), 0
     with tqdm(
         desc="tokenize", total=total_bytes, unit="B", unit_scale=True, disable=None if show_progress else True
     ) as progress:
-        for path, file_size in zip(paths, file_sizes, strict=True):
+        for path, file_size in files.iterate_sizes():
             file_offset = 0
             try:
-                for record_number, (read_chunks, end_offset) in enumerate(read_documents(path, text_field), start=1):
-                    yield read_chunks, path, record_number
+                for record_number, (source, end_offset) in enumerate(read_documents(path, text_field), start=1):
+                    yield source, path, record_number
                     if end_offset > file_offset:
                         progress.update(end_offset - file_offset)
                         file_offset = end_offset
@@ -207,15 +202,15 @@ def _read_files(
 
 
 def _deduplicate_documents(
-    records: Iterable[tuple[ChunkReader, Path, int]],
+    records: Iterable[tuple[DocumentText, Path, int]],
     encode_batch: Callable[[list[Document]], EncodedBatch],
     summary: PreparationSummary,
 ) -> Iterator[Document]:
     digests = set()
-    for read_chunks, path, record_number in records:
+    for source, path, record_number in records:
         hasher, chunk_count, is_empty = hashlib.sha256(), 0, True
         try:
-            for text in read_chunks():
+            for text in source.read_chunks():
                 hasher.update(content := text.encode())
                 chunk_count, is_empty = chunk_count + 1, is_empty and content.isspace()
         except UnicodeEncodeError:
@@ -232,16 +227,17 @@ def _deduplicate_documents(
             digests.add(digest[:15])
             document = Document(text, digest, path, record_number, True, True)
             if chunk_count > 1 and any(  # Stored chunks cannot be taken back, so these are encoded twice.
-                encode_batch([chunk]).dropped_documents for chunk in _iterate_chunks(document, read_chunks, chunk_count)
+                encode_batch([chunk]).dropped_documents for chunk in _iterate_chunks(document, source, chunk_count)
             ):
                 summary.skip_record(path, record_number, _SPECIAL_TOKEN_REASON)
                 continue
             summary.document_count += 1
-            yield from [document] if chunk_count == 1 else _iterate_chunks(document, read_chunks, chunk_count)
+            summary.converted_document_count += source.has_converted_line_endings
+            yield from [document] if chunk_count == 1 else _iterate_chunks(document, source, chunk_count)
 
 
-def _iterate_chunks(document: Document, read_chunks: ChunkReader, chunk_count: int) -> Iterator[Document]:
-    for index, text in enumerate(read_chunks()):
+def _iterate_chunks(document: Document, source: DocumentText, chunk_count: int) -> Iterator[Document]:
+    for index, text in enumerate(source.read_chunks()):
         yield document._replace(text=text, is_first_chunk=index == 0, is_last_chunk=index == chunk_count - 1)
 
 
@@ -264,7 +260,8 @@ def _collect_tokens(batches: Iterable[EncodedBatch], summary: PreparationSummary
     altered_digest = b""
     for batch in batches:
         summary.unknown_token_count += batch.unknown_token_count
-        summary.file_token_counts.update(batch.file_token_counts)
+        for path, token_count in batch.file_token_counts.items():
+            summary.add_tokens(path, token_count)
         summary.document_count -= len(batch.dropped_documents)
         for document in batch.dropped_documents:
             summary.skip_record(document.path, document.record_number, _SPECIAL_TOKEN_REASON)

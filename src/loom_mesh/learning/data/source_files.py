@@ -3,7 +3,7 @@
 import codecs
 import os
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from loom_mesh.learning.data.config import DataError
@@ -14,13 +14,16 @@ def has_suffix(file_name: str, suffixes: Sequence[str]) -> bool:
 
 
 def find_files(directory: Path, suffixes: Sequence[str], omitted_counts: Counter[str] | None = None) -> list[Path]:
-    """Return the regular files with one of `suffixes`, recursively. Count all other entries by kind."""
-    omitted_counts = Counter() if omitted_counts is None else omitted_counts
+    return list(iterate_files(directory, suffixes, Counter() if omitted_counts is None else omitted_counts))
+
+
+def iterate_files(directory: Path, suffixes: Sequence[str], omitted_counts: Counter[str]) -> Iterator[Path]:
+    """Yield the regular files with one of `suffixes`, recursively. Count all other entries by kind."""
 
     def raise_error(error: OSError) -> None:
         raise error
 
-    paths = []
+    has_files = False
     for parent, directory_names, file_names in os.walk(directory, onerror=raise_error):
         for name in [*directory_names, *file_names]:
             path = Path(parent, name)
@@ -28,15 +31,15 @@ def find_files(directory: Path, suffixes: Sequence[str], omitted_counts: Counter
                 omitted_counts["hidden"] += 1
             elif path.is_file():
                 if has_suffix(name, suffixes):
-                    paths.append(path)
+                    has_files = True
+                    yield path
                 else:
                     omitted_counts[path.suffix.lower() or "without a suffix"] += 1
             elif path.is_symlink() or not path.is_dir():
                 omitted_counts["links or special files"] += 1
         directory_names[:] = [name for name in directory_names if not name.startswith(".")]
-    if not paths:
+    if not has_files:
         raise DataError(f"{directory} contains no file with one of the suffixes {' '.join(suffixes)}")
-    return paths
 
 
 def normalize_content(content: bytes) -> bytes:

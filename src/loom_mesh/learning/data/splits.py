@@ -1,9 +1,9 @@
 """Finds the files of a published data set that are no training data. See journal/bugs/evaluation-split-trained.md."""
 
 import contextlib
+import os
 import re
-from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,45 +22,93 @@ class NonTrainingFiles(NamedTuple):
     card_paths: list[Path]  # The README and the license of a data set.
 
 
-def get_split_path(path: Path, input_path: Path) -> Path:
-    """Return the part of `path` that can name its split. An input directory counts only if that is its whole name."""
-    name = input_path.name
-    has_name = path == input_path or _EVALUATION_NAME.fullmatch(name) or _TRAINING_NAME.fullmatch(name)
-    return path.relative_to(input_path.parent if has_name else input_path)
+class SplitPath(NamedTuple):
+    path: str
+    names: Sequence[str]  # The components of `path` that can name its split. The last one is the file's name.
 
 
-def find_non_training_files(split_paths: Mapping[Path, Path], text_field: str | None = None) -> NonTrainingFiles:
-    """`split_paths` maps each input file to its `get_split_path`. Source code, such as `test_x.py`, is in no split."""
-    text_splits = {path: _find_split(name) for path, name in split_paths.items() if has_suffix(path.name, [".txt"])}
-    splits = {path: _find_split(name) for path, name in split_paths.items() if _has_records(path, text_field)}
-    if _TRAINING_NAME in text_splits.values():
-        splits |= {path: split for path, split in text_splits.items() if split}
-    card_paths = [path for path in split_paths if _CARD_NAME.fullmatch(path.name)] if splits else []
-    excess_data_bytes: Counter[Path] = Counter()  # By directory: the bytes of its data files less those of the others.
-    for path in split_paths.keys() - card_paths if card_paths else ():
-        excess_data_bytes.update(dict.fromkeys(path.parents, path.stat().st_size * (1 if path in splits else -1)))
+def list_split_prefixes(input_paths: Sequence[Path]) -> list[list[str]]:
+    """Return for each input the names of the directories that can name its split, from the outermost.
+
+    A shell expands `corpus/*/*.jsonl`, so directories above an input count too. Projects also have names like `dev`.
+    Therefore a directory counts only beside a training split, or if it holds the input and a split is its whole name.
+    """
+    paths = [Path(os.path.abspath(path)) for path in input_paths]  # A download cache links to files without names.
+    common_parents = set(paths[0].parents) if paths else set()
+    for path in paths:
+        common_parents.intersection_update(path.parents)
+
+    def list_own_paths(path: Path) -> list[Path]:
+        return [item for item in (*reversed(path.parents), path) if item not in common_parents]
+
+    data_set_directories = {
+        item.parent for path in paths for item in list_own_paths(path) if _TRAINING_NAME.search(item.name)
+    }
+
+    def list_prefix(path: Path) -> list[str]:
+        directory = path if path.is_dir() else path.parent
+        return [
+            item.name
+            for item in list_own_paths(directory)
+            if (item != path and item.parent in data_set_directories)
+            or (item == directory and (_EVALUATION_NAME.fullmatch(item.name) or _TRAINING_NAME.fullmatch(item.name)))
+        ]
+
+    return list(map(list_prefix, paths))
+
+
+def find_non_training_files(
+    iterate_paths: Callable[[], Iterable[SplitPath]], text_field: str | None = None
+) -> NonTrainingFiles:
+    """Source code, such as `test_x.py`, is in no split. The memory does not grow with the number of training files."""
+    has_text_splits = any(
+        has_suffix(path, [".txt"]) and _find_split(names) is _TRAINING_NAME for path, names in iterate_paths()
+    )
+
+    def is_data_file(path: str, names: Sequence[str]) -> bool:
+        return (
+            bool(has_text_splits and _find_split(names))
+            if has_suffix(path, [".txt"])
+            else _has_records(path, text_field)
+        )
+
+    evaluation_paths, card_paths, has_data_files = [], [], False
+    for path, names in iterate_paths():
+        is_data = is_data_file(path, names)
+        has_data_files |= is_data
+        if is_data and _find_split(names) is _EVALUATION_NAME:
+            evaluation_paths.append(Path(path))
+        elif _CARD_NAME.fullmatch(names[-1]):
+            card_paths.append(path)
+    # By directory of a card: the bytes of its data files less those of the others.
+    excess_data_bytes = {str(Path(path).parent): 0 for path in card_paths if has_data_files}
+    for path, names in iterate_paths() if excess_data_bytes else ():
+        if not _CARD_NAME.fullmatch(names[-1]):
+            byte_count = os.path.getsize(path) * (1 if is_data_file(path, names) else -1)
+            for directory in filter(excess_data_bytes.__contains__, map(str, Path(path).parents)):
+                excess_data_bytes[directory] += byte_count
     return NonTrainingFiles(
-        sorted(path for path, split in splits.items() if split is _EVALUATION_NAME),
-        sorted(path for path in card_paths if excess_data_bytes[path.parent] > 0),
+        sorted(evaluation_paths),
+        sorted(path for path in map(Path, card_paths) if excess_data_bytes.get(str(path.parent), 0) > 0),
     )
 
 
-def _has_records(path: Path, text_field: str | None) -> bool:
+def _has_records(path: str, text_field: str | None) -> bool:
     """Source trees are full of files like package.json, so the content of a .json file decides."""
-    if has_suffix(path.name, [".json"]):
+    if has_suffix(path, [".json"]):
         try:
-            with contextlib.closing(read_documents(path, text_field)) as documents:
+            with contextlib.closing(read_documents(Path(path), text_field)) as documents:
                 next(documents)
         except DataError as error:
             return not isinstance(error, UnusableFileError)  # A malformed data file is still a data file.
-    return has_suffix(path.name, [*JSON_SUFFIXES, PARQUET_SUFFIX])
+    return has_suffix(path, [*JSON_SUFFIXES, PARQUET_SUFFIX])
 
 
-def _find_split(path: Path) -> re.Pattern[str] | None:
+def _find_split(names: Sequence[str]) -> re.Pattern[str] | None:
     """Exclusions are listed, so an evaluation name wins, unless a component below it starts with a training name."""
-    for part in reversed(path.parts):
+    for part in reversed(names):
         if _EVALUATION_NAME.search(part):
             return _EVALUATION_NAME
         if _TRAINING_NAME.match(part):
             return _TRAINING_NAME
-    return _TRAINING_NAME if any(map(_TRAINING_NAME.search, path.parts)) else None
+    return _TRAINING_NAME if any(map(_TRAINING_NAME.search, names)) else None

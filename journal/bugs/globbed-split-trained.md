@@ -1,0 +1,12 @@
+# `loom data prepare corpus/*/*.jsonl` trained on the test split
+
+**Found by** an independent tester. All 100 test and 100 validation records were in the shards, without a warning.
+
+**Cause.** Only the name of a named file could name its split.
+
+**Fix.** Directories between the inputs' common parent and an input count too, if they lie beside a training split, or hold the input and have a split's whole name.
+Counting every directory was rejected: `~/dev/corpus ~/data/extra.jsonl` would lose the corpus.
+
+**Cost.** Such a command now gives other shards. `--keep-all-splits` gives the earlier ones.
+
+**Tests.** `tests/cli/test_data_splits.py`.
