@@ -12,6 +12,7 @@ from loom_mesh.chain.records import ChangeTraining, Steering
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.cli import doctor
 from loom_mesh.cli.main import create_parser
+from loom_mesh.cli.steering_changes import describe_change
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.network.messages import TaskReport
@@ -87,3 +88,29 @@ def test_speed_is_compared_with_the_tasks_of_the_running_mesh(
     checks = doctor.Doctor(create_parser("doctor").parse_args(arguments)).iterate_checks()
     *_, finding = (check() for name, check in checks if name in ("self-test", "version", "memory", "speed"))
     assert finding.level == level and finding.text.endswith(advice)
+
+
+@pytest.mark.parametrize(("speed", "expected"), [(1000, "fast enough"), (10, "epochs will follow most members' speed")])
+def test_fixed_task_is_compared_with_the_forecast_epoch(run_loom, monkeypatch, speed, expected):
+    mesh = "[mesh]\nuplink_bits_per_second = 20_000_000\ndaily_traffic_bytes = 1_000_000_000\n"
+    Path("run.toml").write_text(f"node_tokens_per_second = 500\n{mesh}")
+    for index in range(2):
+        assert run_loom(f"keygen --data-directory node{index} --advertise 127.0.0.1:{index + 1}").exit_status == 0
+    assert run_loom("init run.toml node0/member.json node1/member.json").exit_status == 0
+    monkeypatch.setattr(doctor, "query_tasks", lambda *_: None)
+    monkeypatch.setattr(doctor.Doctor, "_measure_task_seconds", lambda self, config, _, count: 128 * count / speed)
+    arguments = ["doctor", "--device=numpy", "--data-directory=node0", "--genesis=genesis.json"]
+    checks = doctor.Doctor(create_parser("doctor").parse_args(arguments)).iterate_checks()
+    *_, finding = (check() for name, check in checks if name in ("self-test", "version", "memory", "speed"))
+    assert expected in finding.text
+
+
+def test_disk_check_uses_the_steered_final_epoch(run_loom, create_stored_chain):
+    chain, steering = create_stored_chain(final_epoch=100), Steering(1, 0, ChangeTraining(final_epoch=5000))
+    signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
+    chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
+    assert "for 5,000 epochs" in run_check("disk", chain.append_epochs(4)).text
+
+
+def test_steered_data_is_described_without_unset_fields():
+    assert "UNSET" not in describe_change(ChangeTraining(data=DataConfig(seed=7)))

@@ -28,6 +28,7 @@ from loom_mesh.crypto.keys import KEY_PREFIX_BYTES, NodeKey
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.data.dataset import pin_data_config
 from loom_mesh.network.addresses import pack_address
+from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.network.path_messages import AddressRecord, NodeAddresses
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import bind_store, read_genesis
@@ -282,7 +283,7 @@ def test_ticket_lists_absent_nodes_last_and_needs_a_present_one(stored_chain):
 
 def test_ticket_names_a_node_with_misses_whose_url_answers(stored_chain, monkeypatch):
     genesis, address = stored_chain.genesis, stored_chain.genesis.members[2].address
-    network, public_key = SimpleNamespace(public_addresses=[address]), stored_chain.keys[2].public_key.hex()
+    network, public_key = NetworkStatus(public_addresses=(address,)), stored_chain.keys[2].public_key.hex()
     status = SimpleNamespace(public_key=public_key, network=network)
     monkeypatch.setattr("loom_mesh.cli.admit.fetch_json", lambda *arguments: status)
     state = replace(stored_chain.tip.state, missed_heartbeats=dict.fromkeys(range(4), EVICTION_MISS_COUNT))

@@ -15,7 +15,7 @@ from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.formatting import describe_error, print_fields
 from loom_mesh.cli.init import ADMISSION_KEY_FILE_NAME, GENESIS_FILE_NAME
-from loom_mesh.cli.node_files import PeerList, TicketFile, read_known_peers
+from loom_mesh.cli.node_files import PeerList, TicketFile, get_member_path, read_known_peers
 from loom_mesh.cli.options import add_checkpoint_option, parse_path
 from loom_mesh.cli.sources import open_any_source, open_stored_run, require_live_run, select_epoch
 from loom_mesh.cli.status import TIMEOUT_SECONDS
@@ -87,19 +87,25 @@ def run_command(arguments: argparse.Namespace) -> int:
 def list_ticket_peers(genesis: Genesis, state: ChainState, location: str | None) -> PeerList:
     """A data directory knows many public nodes, and a node's API names only that node. The founders follow."""
     entries: list[tuple[bytes, Address]] = []
+    advertised: list[tuple[bytes, Address]] = []  # A sole node has no peer that could test its new address.
     public_key = None  # Of the node that runs at `location`. It has misses while it awaits its history.
     if location and is_url(location):
         status = fetch_json(location, "/v1/status", NodeStatus, TIMEOUT_SECONDS)
         public_key = status.public_key
         keys = [key for key, entry in state.peer_table.entries.items() if entry.public_key.hex() == public_key]
         entries = [(key, address) for key in keys for address in status.network.public_addresses]
+        advertised = [(key, address) for key in keys if (address := status.network.advertised_address)]
     elif location:
         directory = DataDirectory(parse_path(location))
         entries, public_key = read_known_peers(directory, genesis.founder_addresses), _find_running_key(directory)
+        with contextlib.suppress(OSError):  # The file is optional.
+            member = read_json(get_member_path(directory), Member)
+            advertised = [(member.identity.transport_key, member.address)] if member.address else []
     recorded_keys = {key for key, _ in entries}
+    entries += [entry for entry in advertised if entry[0] in state.peer_table.public_node_keys]
     entries += [entry for entry in genesis.founder_addresses.items() if entry[0] not in recorded_keys]
     advice = "pass a running node's data directory, or the URL of a public node"
-    if not (registered := [entry for entry in entries if entry[0] in state.peer_table.entries]):
+    if not (registered := [entry for entry in dict.fromkeys(entries) if entry[0] in state.peer_table.entries]):
         raise ValueError(f"--source knows no address of a registered node, so nobody could join; {advice}")
     miss_counts = {
         state.accounts[node_id].identity.transport_key: count
@@ -132,6 +138,11 @@ def read_issuer(arguments: argparse.Namespace) -> tuple[Genesis, ChainState, Nod
     )
     if key is None or key.public_key != state.authority.admission_key:
         raise ValueError(f"{key_path} is missing or is not the admission key of run {run_id} at epoch {state.epoch}")
+    if state.is_finished:
+        raise ValueError(
+            f"run {run_id} has finished at epoch {state.epoch}, so it admits nobody; if another run continues it, "
+            f"use that run's {GENESIS_FILE_NAME} and --source"
+        )
     return genesis, state, key
 
 

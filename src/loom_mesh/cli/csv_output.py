@@ -1,6 +1,7 @@
 """CSV on stdout, in which a cell is neither a spreadsheet formula nor a terminal control sequence."""
 
 import csv
+import io
 import re
 import sys
 from collections.abc import Iterable, Sequence
@@ -12,6 +13,8 @@ _FORMULA_START = re.compile(r'(?:^|(?<=;))(?=[\s"]*[-=+@])')
 
 
 def print_csv(header: Sequence[str], rows: Iterable[Sequence[str | int]]) -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper) and not sys.stdout.isatty():
+        sys.stdout.reconfigure(encoding="utf-8")  # Windows gives a redirection an encoding that lacks most characters.
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(header)
     writer.writerows(map(_format_cell, row) for row in rows)

@@ -20,10 +20,10 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.pace import get_pace_seconds
 from loom_mesh.chain.records import Identity
-from loom_mesh.chain.task_sizes import EPOCH_ROOFLINE_RATIO
 from loom_mesh.cli import resources
 from loom_mesh.cli.data_copies import read_stored_state, verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
+from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
 from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
 from loom_mesh.cli.node_files import (
@@ -37,6 +37,7 @@ from loom_mesh.cli.node_files import (
 )
 from loom_mesh.cli.options import add_cpu_share_option, add_training_options
 from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address, query_invitation, query_tasks
+from loom_mesh.cli.run_file import infer_tokens_per_second
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
@@ -82,6 +83,14 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(escape_text(f"{finding.level:<4}  {name:<9}  {finding.text}"), flush=True)
         has_failed |= finding.level == "FAIL"
     return int(has_failed)
+
+
+def _describe_finished_run(has_account: bool) -> Finding:
+    if has_account:
+        return Finding("warn", "the run has finished, so this node only serves its chain")
+    return Finding(
+        "FAIL", "the run has finished, so it admits nobody; ask the operator whether another run continues it"
+    )
 
 
 class Doctor:
@@ -168,11 +177,15 @@ class Doctor:
         check_admission(files, key)
         if (state := read_stored_state(files.genesis, self._directory)).is_banned_key(key.public_key):
             return Finding("FAIL", "this key is banned; ask the run's operator")
+        if state.is_finished:
+            return _describe_finished_run(state.has_public_key(key.public_key))
         ticket = files.ticket
         invitation, admission = (ticket.invitation, ticket.admission) if ticket else (None, b"")
         query = InvitationQuery(invitation, key.public_key, key.transport_key, admission)
         if not ticket or state.epoch or read_known_mesh(self._directory):
             report = query_invitation(files.genesis, self._list_polled_peers(files), query)
+            if report and report.is_run_finished:
+                return _describe_finished_run(report.has_account)
             if report and not (report.has_account or report.is_admitted):  # The node may have stopped before that.
                 return Finding("FAIL", "peers say that this key is banned or not admitted; ask the run's operator")
             return Finding("ok", f"the {'ticket' if ticket else 'genesis'} admits this key")
@@ -185,6 +198,8 @@ class Doctor:
         if invitation and not epochs:
             return Finding("warn", f"{text}, but no peer has reported the current epoch")
         report = query_invitation(files.genesis, [peer for peer in peers if peer.transport_key in epochs], query)
+        if report and report.is_run_finished:
+            return _describe_finished_run(report.has_account)
         if report and report.has_account:
             return Finding("ok", f"this key has already joined, and needs no {name}")
         if invitation and (epoch := statistics.median_high(epochs.values())) > expiry_epoch:
@@ -208,7 +223,8 @@ class Doctor:
             with contextlib.suppress(FileNotFoundError):  # A running node renames and deletes files.
                 stored_bytes += file.stat().st_size
         usable_bytes = measure_free_disk_bytes(store_path) + stored_bytes
-        epoch_count = resources.get_epoch_count(genesis.config)
+        final_epoch = read_stored_state(genesis, self._directory).controls.final_epoch  # The operator can change it.
+        epoch_count = final_epoch or resources.get_epoch_count(genesis.config)
         required_bytes = resources.estimate_disk_bytes(genesis.config, genesis.plan, epoch_count)
         text = f"{format_bytes(usable_bytes)} usable, {format_bytes(required_bytes)} needed for {epoch_count:,} epochs"
         if usable_bytes >= required_bytes:
@@ -231,9 +247,8 @@ class Doctor:
         state = read_stored_state(genesis, self._directory)
         settings, task_seconds = state.assignments[-1].settings, state.assignments[-1].task_seconds
         sequence_count, source = settings.sequence_count, "the planned tasks"
-        epoch_seconds = (
-            task_seconds or get_pace_seconds(state) or EPOCH_ROOFLINE_RATIO * genesis.plan.roofline_epoch_seconds
-        )
+        forecast = estimate_run(config, genesis.plan, infer_tokens_per_second(config))
+        epoch_seconds = task_seconds or get_pace_seconds(state) or forecast.epoch_seconds
         if report := query_tasks(genesis, self._list_polled_peers(files)):
             sequence_count, epoch_seconds, source = report.sequence_count, report.epoch_milliseconds / 1000, "the run"
         seconds = self._measure_task_seconds(config, settings, sequence_count) / cpu_share
@@ -245,8 +260,9 @@ class Doctor:
         if seconds <= epoch_seconds:
             return Finding("ok", f"{text}; fast enough to earn credit")
         remedy = "raise --cpu-share" if cpu_share < 1 else "use a GPU or a faster CPU"
-        if task_seconds and not (report or state.epoch):
-            return Finding("warn", f"{text}; tasks will follow most members' speed, and slower ones earn little credit")
+        if not (report or state.epoch):
+            adaptation = f"{'tasks' if task_seconds else 'epochs'} will follow most members' speed"
+            return Finding("warn", f"{text}; {adaptation}, and slower ones earn little credit")
         return Finding("warn", f"{text}; too slow to earn most of the credit, so {remedy}")
 
     def _measure_task_seconds(self, config: RunConfig, settings: EpochSettings, sequence_count: int) -> float:

@@ -24,6 +24,11 @@ def is_earlier_version(version: int) -> bool:
     return FIRST_RELEASED_VERSION <= version < GENESIS_VERSION
 
 
+def get_genesis_route(url: str) -> str:
+    """`url` is that of a JSON file, or of a node's API."""
+    return "" if redact_url(url).endswith(".json") else "/v1/genesis"
+
+
 def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = None) -> Genesis | None:
     """If `--run-id` names the `stored` genesis, a restart does not depend on the URL."""
     location, run_id = arguments.genesis, arguments.run_id and arguments.run_id.lower()
@@ -40,7 +45,7 @@ def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = N
             )
         genesis = read_json(path, Genesis)
     elif run_id:
-        genesis = fetch_json(location, "" if redact_url(location).endswith(".json") else "/v1/genesis", Genesis)
+        genesis = fetch_json(location, get_genesis_route(location), Genesis)
     else:
         raise ValueError("--genesis with a URL needs --run-id, because anyone can create a genesis; ask the operator")
     if run_id and genesis.run_id.hex() != run_id:

@@ -13,7 +13,7 @@ from loom_mesh.api.http_client import MAX_JSON_BYTES, fetch_json
 from loom_mesh.chain.admission import Invitation, Ticket
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.records import Digest, Identity, Index, PublicKey
-from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, is_earlier_version
+from loom_mesh.cli.genesis_option import SUCCESSOR_OPTIONS, get_genesis_route, is_earlier_version
 from loom_mesh.cli.keygen import create_identity
 from loom_mesh.cli.node_files import PeerList, RunFiles, transfer_ticket
 from loom_mesh.cli.options import parse_path
@@ -36,7 +36,7 @@ class InvitationLine(msgspec.Struct, frozen=True, array_like=True, forbid_unknow
     trusted_epoch: Index
     trusted_hash: Digest
     peers: PeerList
-    genesis: Any  # Of any version, or the URL of a node that serves it.
+    genesis: Any  # Of any version, or the URL of its file or of a node that serves it.
 
 
 def format_line(line: InvitationLine) -> str:
@@ -121,7 +121,7 @@ def load_genesis(line: InvitationLine) -> Genesis:
     advice = f"also name its successor: {SUCCESSOR_OPTIONS}"
     encoded = line.genesis if isinstance(line.genesis, str) else msgspec.json.encode(line.genesis)
     if isinstance(encoded, str):
-        encoded = bytes(fetch_json(encoded, "/v1/genesis", msgspec.Raw))
+        encoded = bytes(fetch_json(encoded, get_genesis_route(encoded), msgspec.Raw))
     if is_earlier_version(decode_genesis(encoded, GenesisHeader).version):
         raise ValueError(f"the invitation is for a run of an earlier release; {advice}")
     if (genesis := decode_genesis(encoded, Genesis)).run_id != line.run_id:

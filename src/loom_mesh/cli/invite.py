@@ -8,10 +8,13 @@ from pathlib import Path
 
 from tqdm import tqdm
 
+from loom_mesh.api.http_client import ApiError, fetch_json
 from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli.admit import add_issuer_options, list_ticket_peers, read_issuer
 from loom_mesh.cli.csv_output import print_csv
 from loom_mesh.cli.formatting import describe_error, print_warning
+from loom_mesh.cli.genesis_option import get_genesis_route
 from loom_mesh.cli.invitation_line import InvitationLine, format_line
 from loom_mesh.cli.node_files import PeerList
 from loom_mesh.cli.options import parse_count, parse_path
@@ -23,10 +26,12 @@ from loom_mesh.cli.recruiting.invitation_file import (
     normalize_label,
 )
 from loom_mesh.cli.recruiting.label_csv import read_labels
+from loom_mesh.cli.status import TIMEOUT_SECONDS
 from loom_mesh.crypto.keys import SECRET_BYTES
-from loom_mesh.learning.data.urls import is_url
+from loom_mesh.learning.data.urls import is_url, redact_url
 
 MAX_PEER_COUNT = 8
+DEFAULT_VALID_EPOCHS = 100_000
 MAX_EXPIRY_EPOCH = 2**31 - 1
 
 
@@ -41,12 +46,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--valid-epochs",
         type=parse_count,
-        default=100_000,
         metavar="N",
-        help="epochs from the recent hash until an unused invitation expires (default: 100000)",
+        help=f"epochs from the recent hash until an unused invitation expires (default: {DEFAULT_VALID_EPOCHS})",
     )
     parser.add_argument(
-        "--genesis-url", metavar="URL", help="a node's public API; shortens the line, which otherwise holds the genesis"
+        "--genesis-url",
+        metavar="URL",
+        help="a node's public API or a .json file; shortens the line, which otherwise holds the genesis",
     )
     add_issuer_options(parser)
 
@@ -60,7 +66,13 @@ def run_command(arguments: argparse.Namespace) -> int:
         labels = ["" if arguments.label is None else normalize_label(arguments.label)]
     genesis, state, key = read_issuer(arguments)
     peers = PeerList(list_ticket_peers(genesis, state, arguments.source).entries[:MAX_PEER_COUNT])
-    expiry_epoch = min(state.epoch + arguments.valid_epochs, MAX_EXPIRY_EPOCH)
+    expiry_epoch = min(state.epoch + (arguments.valid_epochs or DEFAULT_VALID_EPOCHS), MAX_EXPIRY_EPOCH)
+    if arguments.valid_epochs and not arguments.source:
+        print_warning(
+            f"--valid-epochs counts from epoch 0 without --source, so the lines expire after epoch {expiry_epoch}"
+        )
+    if arguments.genesis_url:
+        _check_genesis_url(arguments.genesis_url, genesis)
     shared_fields = key.public_key, state.epoch, state.block_hash, peers, arguments.genesis_url or genesis
     lines, records = [], []
     for label in tqdm([item for item in labels for _ in range(arguments.count)], "Signing", leave=False, disable=None):
@@ -75,6 +87,19 @@ def run_command(arguments: argparse.Namespace) -> int:
         for text in texts:
             print(text)
     return 0
+
+
+def _check_genesis_url(url: str, genesis: Genesis) -> None:
+    """The admission key is usually on an offline machine, so only a wrong answer is an error."""
+    try:
+        run_id = fetch_json(url, get_genesis_route(url), Genesis, TIMEOUT_SECONDS).run_id
+    except ApiError as error:
+        if not error.is_temporary:
+            raise ValueError(f"--genesis-url serves no genesis: {error}") from None
+        print_warning(f"cannot check --genesis-url, without which the lines do not work: {error}")
+        return
+    if run_id != genesis.run_id:
+        raise ValueError(f"--genesis-url {redact_url(url)} serves run {run_id.hex()}, expected {genesis.run_id.hex()}")
 
 
 def _store_records(path: Path, records: list[InvitationRecord], count_per_label: int) -> None:

@@ -38,6 +38,7 @@ SUBMISSION_EPOCHS = 128  # A restore point must outlast the signing and submissi
 
 Value = TypeVar("Value", bound=Record)
 
+_UNSET_VALUES = (None, "", (), msgspec.UNSET)
 _COMMAND_NAMES = {ChangeTraining: "train", AdoptWeights: "adopt", RemoveKey: "remove", RevokeInvitation: "revoke"}
 
 
@@ -134,7 +135,7 @@ def describe_change(change: Record) -> str:
 def _format_value(value: object, is_nested: bool = False) -> str:
     match value:
         case msgspec.Struct():
-            fields = (item for item in msgspec.structs.asdict(value).items() if item[1] not in (None, "", ()))
+            fields = (item for item in msgspec.structs.asdict(value).items() if item[1] not in _UNSET_VALUES)
             text = ", ".join(f"{name}={_format_value(item, is_nested=True)}" for name, item in fields)
             return f"({text})" if is_nested else text
         case tuple():

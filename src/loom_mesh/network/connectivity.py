@@ -81,7 +81,9 @@ class Connectivity:
             )
         if limit_bytes := self._paths.mtu.get_limit(self._paths.clock.time()):
             warnings.append(f"this link drops large datagrams, so peers send at most {limit_bytes} bytes in one")
-        return NetworkStatus(ipv4, ipv6, tuple(public_addresses), round(uplink_bytes_per_second), tuple(warnings))
+        return NetworkStatus(
+            ipv4, ipv6, tuple(public_addresses), round(uplink_bytes_per_second), tuple(warnings), advertised_address
+        )
 
     def _offer_helper(self, transport_key: bytes) -> None:
         book = self._paths.book

@@ -70,6 +70,7 @@ class NetworkStatus(Struct, frozen=True):
     public_addresses: tuple[Address, ...] = ()  # Only those at which peers have reached this node unasked.
     uplink_bytes_per_second: int = 0
     warnings: tuple[str, ...] = ()
+    advertised_address: Address | None = None  # No peer may have tested it yet.
 
 
 class Transport(Protocol):

@@ -199,6 +199,7 @@ class InvitationReport(Record, frozen=True, tag=101):
     is_used: bool  # Or revoked.
     has_account: bool
     is_admitted: bool
+    is_run_finished: bool = False
 
 
 class TaskQuery(Record, frozen=True, tag=110):

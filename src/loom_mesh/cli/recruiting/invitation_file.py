@@ -59,6 +59,7 @@ def create_record(line: InvitationLine, label: str) -> InvitationRecord:
 
 def append_records(path: Path, records: Iterable[InvitationRecord]) -> list[InvitationRecord]:
     """Return the earlier records once the file is synced. A later record replaces one with the same id."""
+    path = path.resolve() if path.is_symlink() else path  # The target of a link may be what is backed up.
     with filelock.FileLock(path.with_name(f"{path.name}.lock")):
         earlier_records = read_json(path, InvitationFile).invitations if path.exists() else []
         merged_records = {record.invitation_id: record for record in (*earlier_records, *records)}

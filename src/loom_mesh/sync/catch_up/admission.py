@@ -142,7 +142,7 @@ class TicketExchange:
         is_admitted = not (expired or is_banned) and verify_admission(
             rules.genesis, rules.scheme, state, identity, query.admission, invitation
         )
-        self._send_reply(peer, InvitationReport(is_used, has_account, is_admitted))
+        self._send_reply(peer, InvitationReport(is_used, has_account, is_admitted, state.is_finished))
 
     def handle_task_query(self, peer: Peer, _: TaskQuery) -> None:
         assignment, timing = self.local.state.assignments[0], self.local.timing
