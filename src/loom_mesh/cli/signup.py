@@ -98,7 +98,7 @@ async def _run_server(store: SignupStore, address: Address, limits: RateLimits) 
         while True:
             await asyncio.sleep(ERASE_INTERVAL_SECONDS)
             try:
-                await asyncio.to_thread(store.read_pool)  # Every transaction erases the lines that are due.
+                await asyncio.to_thread(store.erase_due_lines)
             except OSError as error:
                 print_warning(describe_error(error))
 

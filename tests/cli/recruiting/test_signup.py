@@ -4,6 +4,7 @@ import contextlib
 import io
 import os
 import re
+import sqlite3
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from loom_mesh.api.http_server import MAX_REQUEST_BYTES, Request
 from loom_mesh.cli.recruiting import signup_store
-from loom_mesh.cli.recruiting.signup_routes import identify_client
+from loom_mesh.cli.recruiting.signup_routes import identify_client, route_request
 from loom_mesh.cli.recruiting.signup_store import RateLimitError, RateLimits, SignupStore, compute_pool_capacity
 from tests.api.conftest import find_program  # noqa: F401
 from tests.api.test_dashboard import MARKUP_NAME, browser  # noqa: F401
@@ -103,6 +104,7 @@ def test_concurrent_collections_never_share_a_line(store, lines):
 def test_collected_line_counts_until_it_is_erased_and_is_never_added_again(store, lines, clock, run_loom):
     (token,) = create_approved_requests(store, 1)
     store.collect_line(token)
+    store.record_display(1)
     clock[0] += signup_store.LINE_RETENTION_SECONDS - 1
     assert (store.find_request(token)[1], store.read_pool().stored_count) == (lines[0], 10)
     clock[0] += 1
@@ -138,6 +140,9 @@ def test_rate_limits_end_with_their_window(store, clock, monkeypatch):
         ("192.0.2.1", b"192.0.2.9", "192.0.2.1"),
         ("127.0.0.1", b"192.0.2.8, 192.0.2.9", "192.0.2.9"),
         ("::ffff:127.0.0.1", b"2001:db8:0:1ff::5", "2001:db8:0:100::/56"),
+        ("127.0.0.1", b"198.51.100.1:50000", "198.51.100.1"),
+        ("127.0.0.1", b"192.0.2.8, [2001:db8::1]:50000", "2001:db8::/56"),
+        ("127.0.0.1", b"[2001:db8::1]", "2001:db8::/56"),
         ("127.0.0.1", b"\xff", "127.0.0.1"),
     ],
 )
@@ -240,3 +245,64 @@ def test_stranger_signs_up_in_a_browser_joins_and_earns_credit(run_loom, founder
     ]
     statuses = [(row["status"], row["label"], row["key_hash"]) for row in read_rows(run_loom("invitations bob"))]
     assert statuses == [("used", label, rows[1]["key_hash"]), ("unused", "", ""), ("unused", "", "")]
+
+
+def route_target(store, method, target):
+    return route_request(store, NO_LIMITS, Request(method, target, [], b"", "127.0.0.1"))
+
+
+def test_retention_starts_at_the_first_display(store, lines, clock):
+    shown_token, unseen_token = create_approved_requests(store, 2)
+    for token in (shown_token, unseen_token):
+        route_target(store, "POST", f"/?token={token}")
+    clock[0] += 86_400
+    for _ in range(2):
+        assert route_target(store, "GET", f"/invitation.txt?token={shown_token}").body == f"{lines[0]}\n".encode()
+        clock[0] += signup_store.LINE_RETENTION_SECONDS / 2
+    assert [store.find_request(token)[1] for token in (shown_token, unseen_token)] == [None, lines[1]]
+    clock[0] += signup_store.MAX_DISPLAY_DELAY_SECONDS
+    assert store.find_request(unseen_token)[1] is None
+
+
+def test_failing_writes_prevent_no_read_and_show_no_due_line(store, clock, monkeypatch):
+    def connect_on_full_disk(*arguments, **options):
+        database = connect(*arguments, **options)
+        database.create_function("fail_write", 0, lambda: 1 / 0)
+        database.execute("CREATE TEMP TRIGGER full_disk BEFORE UPDATE ON invitations BEGIN SELECT fail_write(); END")
+        return database
+
+    (token,), connect = create_approved_requests(store, 1), sqlite3.connect
+    for method in ("POST", "GET"):
+        route_target(store, method, f"/?token={token}")
+    clock[0] += signup_store.LINE_RETENTION_SECONDS
+    monkeypatch.setattr(sqlite3, "connect", connect_on_full_disk)
+    targets = "/", f"/?token={token}", f"/invitation.txt?token={token}"
+    assert [route_target(store, "GET", target).status for target in targets] == [200, 200, 404]
+    assert len(store.list_collected_records()) == 1
+    with pytest.raises(OSError, match=r"signup\.sqlite"):
+        store.erase_due_lines()
+
+
+def test_pool_holds_the_lines_of_one_run(run_loom, chain):  # noqa: F811
+    assert add_lines(run_loom, 2).exit_status == 0
+    assert run_loom("keygen --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
+    assert run_loom("init run.toml ada/member.json --output-directory other").exit_status == 0
+    assert "loom signup discard" in add_lines(run_loom, 2, "--run-directory other").stderr
+    assert SignupStore(Path("signup")).read_pool().run_id == chain.run_id
+    assert run_loom("signup discard").exit_status == run_loom("signup add lines.txt").exit_status == 0
+
+
+def test_repeated_submissions_of_a_browser_are_one_request(lines, run_loom, start_server, browser):  # noqa: F811
+    def submit_in_browser():
+        for name, value in FORM.items():
+            browser.find_element(By.NAME, name).clear()
+            browser.find_element(By.NAME, name).send_keys(value)
+        browser.find_element(By.TAG_NAME, "button").click()
+        WebDriverWait(browser, TIMEOUT_SECONDS, 0.1).until(lambda _: "token" in browser.current_url)
+        return browser.current_url
+
+    browser.get(url := start_server()[1])
+    request_url = submit_in_browser()
+    browser.back()
+    assert submit_in_browser() == request_url and len(read_rows(run_loom("signup list"))) == 1
+    assert submit_form(url) not in request_url  # Somebody else who enters the same name.

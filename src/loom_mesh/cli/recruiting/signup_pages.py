@@ -54,8 +54,8 @@ message is sent. Keep its URL secret.</p>"""
             body = "<p>No invitation is available until the operator adds more. Reload this page later.</p>"
         case "collected" if line:
             body = f"""<p><a id="download" href="{INVITATION_DOWNLOAD_NAME}{query}">Download your invitation</a> now:
-this server erases it {retention} after its collection. It is a secret that admits one node, and it expires. Install the
-run's release of Loom Mesh, then run:</p>
+this server erases it {retention} after its first display. It is a secret that admits one node, and it expires. Install
+the run's release of Loom Mesh, then run:</p>
 <pre>loom doctor --invitation {INVITATION_DOWNLOAD_NAME} --name PUBLIC_NAME
 loom node --invitation {INVITATION_DOWNLOAD_NAME}</pre>
 <label>The same invitation as text <textarea id="line" rows="6" readonly>{_escape_html(line)}</textarea></label>"""

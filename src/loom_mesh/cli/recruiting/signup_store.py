@@ -1,7 +1,9 @@
 """The requests and the invitation pool of a sign-up page. Each method is one synced SQLite transaction."""
 
+import base64
 import contextlib
 import hashlib
+import hmac
 import secrets
 import sqlite3
 import time
@@ -21,11 +23,14 @@ DATABASE_FILE_NAME = "signup.sqlite"
 SCHEMA_VERSION = 1
 MIN_POOL_CAPACITY = 10
 PLANNED_NODES_PER_LINE = 100
-LINE_RETENTION_SECONDS = 900  # After its collection, so that a lost response loses no invitation.
+LINE_RETENTION_SECONDS = 900  # After its first display, so that a lost response loses no invitation.
+MAX_DISPLAY_DELAY_SECONDS = 7 * 86_400  # From the collection. The server may fail between the two requests.
 RATE_WINDOW_SECONDS = 3600
 MAX_PENDING_COUNT = 1000
+TOKEN_BYTES = 24
 LOCK_TIMEOUT_SECONDS = 30.0
-# An invitation's row outlives its line, so that the same line is never added again.
+# An invitation's row outlives its line, so that the same line is never added again. The line's retention starts at
+# `collection_time`, which lies in the future until the first display.
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
 CREATE TABLE IF NOT EXISTS run (id INTEGER PRIMARY KEY CHECK (id = 0), name TEXT, run_id TEXT, capacity INTEGER);
@@ -42,6 +47,7 @@ PRAGMA user_version = {SCHEMA_VERSION};
 COMMIT;
 """
 _IS_AVAILABLE = "line IS NOT NULL AND request_number IS NULL"
+_IS_DUE = "line IS NOT NULL AND collection_time <= :erasure_time"
 
 RequestStatus = Literal["pending", "approved", "rejected", "collected"]
 
@@ -100,6 +106,12 @@ class SignupStore:
             for record, line in zip(records, tqdm(lines, "Encoding", leave=False, disable=None), strict=True)
         ]
         with self._open_transaction() as database:
+            query = f"SELECT run_id FROM run, invitations WHERE {_IS_AVAILABLE} AND run_id != ?"
+            if other_run := database.execute(query, (genesis.run_id.hex(),)).fetchone():
+                raise ValueError(
+                    f"added no line: they are for run {genesis.run_id.hex()}, and the pool has lines of run "
+                    f"{other_run[0]}; first run `loom signup discard`, or pass another --signup-directory"
+                )
             database.execute(
                 "REPLACE INTO run VALUES (0, ?, ?, ?)", (genesis.config.name, genesis.run_id.hex(), capacity)
             )
@@ -123,10 +135,18 @@ class SignupStore:
         with self._open_transaction() as database:
             return _read_pool(database)
 
-    def create_request(self, label: str, message: str, client: str, limits: RateLimits) -> str:
-        """Return the token that gives access to the request. Only its hash is stored."""
-        token, now = secrets.token_urlsafe(24), self._get_time()
+    def create_request(
+        self, label: str, message: str, client: str, limits: RateLimits, browser_secret: str = ""
+    ) -> str:
+        """Return the token that gives access to the request. Only its hash is stored.
+
+        A form that is sent again with the same `browser_secret` gets the token of its first request.
+        """
+        digest = hmac.digest(browser_secret.encode() or secrets.token_bytes(), f"{label}\n{message}".encode(), "sha256")
+        token, now = base64.urlsafe_b64encode(digest[:TOKEN_BYTES]).decode(), self._get_time()
         with self._open_transaction() as database:
+            if database.execute("SELECT 1 FROM requests WHERE token_hash = ?", (_hash_token(token),)).fetchone():
+                return token
             query = "SELECT count(*), total(client = ?) FROM requests WHERE request_time BETWEEN ? AND ?"
             window = now - RATE_WINDOW_SECONDS, now + RATE_WINDOW_SECONDS  # The clock may have been set back.
             total_count, client_count = database.execute(query, (client, *window)).fetchone()
@@ -171,9 +191,9 @@ class SignupStore:
         """Return the request with its line, if it has collected one that is not yet erased."""
         with self._open_transaction() as database:
             row = database.execute(
-                f"SELECT {', '.join(SignupRequest._fields)}, line "
-                "FROM requests LEFT JOIN invitations ON request_number = number WHERE token_hash = ?",
-                (_hash_token(token),),
+                f"SELECT {', '.join(SignupRequest._fields)}, CASE WHEN {_IS_DUE} THEN NULL ELSE line END "
+                "FROM requests LEFT JOIN invitations ON request_number = number WHERE token_hash = :token_hash",
+                self._get_erasure_parameters() | {"token_hash": _hash_token(token)},
             ).fetchone()
         return (SignupRequest(*row[:-1]), row[-1]) if row else None
 
@@ -185,8 +205,19 @@ class SignupStore:
             invitation = database.execute(f"SELECT min(rowid) FROM invitations WHERE {_IS_AVAILABLE}").fetchone()
             if request and invitation[0] is not None:
                 query = "UPDATE invitations SET request_number = ?, collection_time = ? WHERE rowid = ?"
-                database.execute(query, (*request, self._get_time(), *invitation))
+                database.execute(query, (*request, self._get_time() + MAX_DISPLAY_DELAY_SECONDS, *invitation))
                 database.execute("UPDATE requests SET status = 'collected' WHERE number = ?", request)
+
+    def record_display(self, request_number: int) -> None:
+        """Start the retention of the request's line, unless it has started."""
+        with self._open_transaction() as database:
+            query = "UPDATE invitations SET collection_time = ? WHERE request_number = ? AND collection_time > ?"
+            database.execute(query, (now := self._get_time(), request_number, now))
+
+    def erase_due_lines(self) -> None:
+        """Every transaction does this too, but continues after a failure."""
+        with self._open_transaction() as database:
+            self._erase_due_lines(database)
 
     def list_collected_records(self) -> list[InvitationRecord]:
         with self._open_transaction() as database:
@@ -195,6 +226,12 @@ class SignupStore:
                 msgspec.structs.replace(msgspec.json.decode(record, type=InvitationRecord), label=label)
                 for record, label in rows
             ]
+
+    def _get_erasure_parameters(self) -> dict[str, object]:
+        return {"erasure_time": self._get_time() - LINE_RETENTION_SECONDS}
+
+    def _erase_due_lines(self, database: sqlite3.Connection) -> None:
+        database.execute(f"UPDATE invitations SET line = NULL WHERE {_IS_DUE}", self._get_erasure_parameters())
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -211,8 +248,8 @@ class SignupStore:
                     database.executescript(_SCHEMA)
                 elif version != SCHEMA_VERSION:
                     raise ValueError(f"{self._path} has {version=}; install the release of loom-mesh that wrote it")
-                query = "UPDATE invitations SET line = NULL WHERE line IS NOT NULL AND collection_time <= ?"
-                database.execute(query, (self._get_time() - LINE_RETENTION_SECONDS,))
+                with contextlib.suppress(sqlite3.OperationalError):  # A full disk must not prevent reading.
+                    self._erase_due_lines(database)
                 database.execute("BEGIN IMMEDIATE")
                 with database:
                     yield database
