@@ -8,10 +8,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from loom_mesh.api.http_client import ApiError
+from loom_mesh.api.http_client import ApiError, fetch_json
 from loom_mesh.api.metrics import list_training_samples
 from loom_mesh.api.status import NodeStatus
-from loom_mesh.cli.formatting import escape_text
+from loom_mesh.api.views import LossesView
+from loom_mesh.cli.formatting import escape_text, print_warning
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.status import add_node_selection, fetch_status, list_alerts, list_training_fields
 from loom_mesh.learning.data.optional_dependency import import_data_dependency
@@ -68,7 +69,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     with contextlib.ExitStack() as cleanup:
-        writer, printed_epoch, printed_lines = None, None, set[str]()
+        writer, printed_progress, printed_lines = None, None, set[str]()
         if arguments.tensorboard:
             writer = cleanup.enter_context(contextlib.closing(_ScalarWriter(arguments.tensorboard)))
         for status in _poll_statuses(arguments):
@@ -77,13 +78,27 @@ def run_command(arguments: argparse.Namespace) -> int:
             lines, printed_lines = sorted(alerts - printed_lines), alerts
             if writer:
                 writer.add_status(status)
-            if printed_epoch != status.finalized_epoch:
-                printed_epoch = status.finalized_epoch
+            if printed_progress != (progress := (status.finalized_epoch, _has_final_loss(status))):
+                printed_progress = progress
                 fields = "; ".join(f"{label.lower()} {text}" for label, text in list_training_fields(status.training))
                 lines.append(f"epoch {status.finalized_epoch}: {fields}")
             for line in lines:
                 print(escape_text(line), flush=True)
     return 0
+
+
+def _has_final_loss(status: NodeStatus) -> bool:
+    return status.phase == "finished" and status.training.loss_epoch == status.finalized_epoch
+
+
+def _request_final_loss(url: str | None, directory: DataDirectory, epoch: int) -> None:
+    """A node evaluates its latest weights while its curve is polled. Raise ApiError if it cannot."""
+    info = None if url else directory.read_runtime_info()
+    if not (url := url or (info.api_url if info else None)):
+        raise ApiError("the node has stopped")
+    curve = fetch_json(url, "/v1/losses", LossesView)
+    if curve.error or curve.first_available_epoch > epoch:
+        raise ApiError(curve.error or f"the node lacks the weights of {epoch=}")
 
 
 def _poll_statuses(arguments: argparse.Namespace) -> Iterator[NodeStatus]:
@@ -99,3 +114,10 @@ def _poll_statuses(arguments: argparse.Namespace) -> Iterator[NodeStatus]:
             if has_answered:
                 print(escape_text(f"retrying: {error}"), flush=True)
             has_answered = False
+    try:
+        while status.phase == "finished" and not _has_final_loss(status):
+            _request_final_loss(arguments.url, directory, status.finalized_epoch)
+            time.sleep(POLL_INTERVAL_SECONDS)
+            yield (status := fetch_status(arguments.url, directory))
+    except ApiError as error:
+        print_warning(f"the loss of the final weights is unknown: {error}")
