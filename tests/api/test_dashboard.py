@@ -13,9 +13,11 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from loom_mesh.api import views
 from loom_mesh.api.client import MeshClient
+from loom_mesh.api.history import History
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError
-from loom_mesh.chain.records import list_part_digests
+from loom_mesh.chain.accounts import expire_account
+from loom_mesh.chain.records import ExpiredAccount, ExpiredBan, list_part_digests
 from loom_mesh.chain.state import Ban, Offence
 from loom_mesh.errors import ChainError
 from loom_mesh.network.interface import NetworkStatus
@@ -193,10 +195,11 @@ def test_unknown_figures_are_shown_as_unknown(create_stored_chain, start_api, br
     chain = create_stored_chain(final_epoch=2).append_epochs(2)
     chain.append_epoch([(), ()])
     chain.status_fields = {"first_listed_epoch": 7, "unknown_credit_epochs": [8], "is_window_extended": True}
+    chain.status_fields["votes_needed"] = 3
     browser.get(start_api(chain))
     wait_for_text(browser, "summary", "3 (2 of 2 trained)")
     assert "8 unknown: skipped by a snapshot\nbefore 7 unknown" in browser.find_element(By.ID, "refusals").text
-    assert "unknown / " in browser.find_element(By.ID, "summary").text
+    assert "Votes needed\n3" in browser.find_element(By.ID, "summary").text
     assert " of " not in browser.find_element(By.ID, "traffic").text
     assert not browser.find_element(By.ID, "traffic-meter").is_displayed()
 
@@ -216,3 +219,71 @@ def test_lookup_names_its_epoch_and_a_refused_download_keeps_the_page(stored_cha
     assert browser.find_element(By.ID, "lookup-result").text.startswith("Epoch 2:")
     browser.find_element(By.CSS_SELECTOR, "#lookup-result a:last-child").click()
     wait_for_text(browser, "download-note", "no peer has the delta")
+
+
+def test_second_download_does_not_cancel_the_first(stored_chain, start_api, browser, monkeypatch, tmp_path):
+    async def load_tip_later(self, epoch, *arguments, **options):
+        if not is_restored.is_set():
+            raise RestorationPendingError("repeat the request")
+        return await load_tip(self, epoch, *arguments, **options)
+
+    is_restored, load_tip = threading.Event(), History.load_tip
+    monkeypatch.setattr(Monitor, "poll_losses", lambda *_: {"points": []})
+    monkeypatch.setattr(History, "load_tip", load_tip_later)
+    browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    browser.get(start_api(stored_chain))
+    wait_for_text(browser, "chain", "weights")
+    for epoch in (2, 3):
+        browser.find_element(By.CSS_SELECTOR, f"[aria-label='Weights of epoch {epoch}']").click()
+    assert browser.find_element(By.ID, "download-note").text.count("preparing") == 2
+    is_restored.set()
+    WebDriverWait(browser, 120, 0.1).until(lambda _: len(list(tmp_path.glob("*.safetensors"))) == 2)
+
+
+def test_page_of_a_banned_node_says_that_it_is_outdated(stored_chain, start_api, browser):
+    stored_chain.status_fields = {"phase": "banned"}
+    browser.get(start_api(stored_chain))
+    wait_for_text(browser, "state", "is banned")
+    assert "This page is outdated" in browser.find_element(By.ID, "alerts").text
+
+
+def test_numbers_and_words_stay_whole_on_a_narrow_screen(create_stored_chain, start_api, browser):
+    chain = create_stored_chain(names=("ada", "W" * 32, "cyd", "dee")).append_epochs(1)
+    replace_state(chain, credits=(1, 1_000_000, 2328, 2), banned={1: Ban("false_accusation", 1)})
+    metrics = {"width": 320, "height": 600, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    browser.get(start_api(chain))
+    wait_for_text(browser, "leaderboard", "dee")
+    list_broken_words = """
+        const nodes = [...document.querySelectorAll("td, th, td small")].flatMap((cell) => [...cell.childNodes]);
+        return nodes.flatMap((node) => [...(node.data ?? "").matchAll(/\\w+/g)].filter((match) => {
+            const range = new Range();
+            range.setStart(node, match.index);
+            range.setEnd(node, match.index + match[0].length);
+            return range.getClientRects().length > 1;
+        }).map(([word]) => word));
+    """
+    assert browser.execute_script(list_broken_words) == []
+
+
+def test_lookup_on_a_stopped_node_names_the_cause(stored_chain, start_api, browser):
+    browser.get(start_api(stored_chain))
+    wait_for_text(browser, "state", "voting")
+    browser.set_network_conditions(offline=True, latency=0, throughput=0)
+    browser.find_element(By.ID, "lookup-epoch").send_keys("2\n")
+    wait_for_text(browser, "lookup-result", "Epoch 2: the node does not answer")
+
+
+def test_ban_keeps_its_node_and_reason_after_the_account_expires(create_stored_chain, start_api, browser, monkeypatch):
+    monkeypatch.setattr(views, "MAX_OVERVIEW_ROW_COUNT", 5)
+    chain = create_stored_chain(names=("ada", "bob", "cyd", "dee")).append_epochs(1)
+    account = create_stored_chain(names=("ann", "ben", "cy", "di", "eve")).tip.state.accounts[4]
+    strangers = [ExpiredAccount(bytes([index] * 16), 0, True, ban=ExpiredBan("removal", 1)) for index in range(5)]
+    replace_state(chain, expired_accounts={0: (expire_account(account, 0, Ban("forgery", 2)), *strangers)})
+    browser.get(start_api(chain))
+    wait_for_text(browser, "bans", f"eve {account.identity.public_key.hex()[:8]} attested a forged update, epoch 2")
+    assert (
+        "Key without an account 04040404 removed by the operator, epoch 1" in browser.find_element(By.ID, "bans").text
+    )
+    assert "Left or removed 1" in browser.find_element(By.ID, "membership").text
+    assert browser.find_element(By.CSS_SELECTOR, "#ban-note a").get_dom_attribute("href") == "v1/credits"

@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.audit.summaries import list_credits
 from loom_mesh.chain.absence import EVICTION_LEADER_COUNT, EVICTION_MISS_COUNT, list_witnesses
 from loom_mesh.chain.admission import create_invitation
 from loom_mesh.chain.bitmaps import encode_mask
@@ -97,6 +98,7 @@ def test_expired_account_frees_its_id_and_keeps_its_credit_and_ban(create_chain,
     assert [state.find_node_id(key.transport_key) for key in (old_key, chain.keys[3])] == [None, 3]
     assert (state.credits[3], state.banned) == (0, {})
     assert state.find_expired_account(hash_public_key(old_key.public_key)).credit == 7
+    assert (old_key.public_key.hex() in [item.public_key for item in list_credits(state)]) == is_banned
     assert not chain.is_accepted(old_join)
     state = chain.append_block(chain.sign_operation(replace(chain.create_join(3), admission=b""), old_key))
     assert state.credits[17:] == (() if is_banned else (7,))

@@ -208,6 +208,7 @@ def test_data_error_ends_with_the_last_task():
     core = simulation.hosts[0].process.core
     submit_change(simulation, ChangeTraining(is_paused=True))
     assert simulation.run_to_epoch(15) and not core.get_status().has_task
+    assert describe_activity(core.get_status()) == "only voting, because the operator has paused the run"
     core.services.trainer.data_error = "status 503"
     assert simulation.run_to_epoch(17)
     assert core.get_status().data_error is None

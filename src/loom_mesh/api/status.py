@@ -1,11 +1,14 @@
 """What a node reports about itself."""
 
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct, field
 
 from loom_mesh.network.interface import NetworkStatus
 from loom_mesh.overlay.progress import OVERDUE_EPOCHS
+
+if TYPE_CHECKING:  # `loom status` starts without numerical libraries.
+    from loom_mesh.chain.epoch_records import Assignment
 
 Phase = Literal["syncing", "registering", "training", "exchanging", "voting", "finished", "banned", "observing"]
 Alarm = Literal["divergence", "no_merges"]
@@ -86,6 +89,7 @@ class NodeStatus(Struct, frozen=True):
     is_observer: bool = False  # It has no key, so the fields on votes, traffic and credit are 0.
     source_warnings: tuple[str, ...] = ()  # An observer's sources that fail, or that have shown a fork.
     confirmation_age_seconds: float | None = None  # Since a member last confirmed an observer's epoch as the latest.
+    no_task_reason: str | None = None  # Completes "because" while `has_task` is false.
     # The `Monitor` adds these.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)
@@ -97,6 +101,21 @@ def describe_loss(training: TrainingStatus) -> str | None:
         return measured
     estimate = f"about {training.estimated_loss:.2f} at epoch {training.estimated_loss_epoch}"
     return f"{estimate} ({measured})" if measured else estimate
+
+
+def explain_missing_task(assignment: "Assignment") -> str | None:
+    controls = assignment.controls
+    if assignment.has_task:
+        return None
+    if assignment.awaits_upgrade:
+        return "the run settles its audits before an upgrade"
+    if controls.is_paused:
+        return "the operator has paused the run"
+    if assignment.base_epoch < controls.adoption_epoch:
+        return "the run returns to earlier weights"
+    if 0 < controls.final_epoch < assignment.training_epoch:
+        return "the run settles its last credit and audits"
+    return "the run is starting"
 
 
 def describe_activity(status: NodeStatus) -> str:
@@ -126,7 +145,7 @@ def describe_activity(status: NodeStatus) -> str:
             eta = "" if status.sync_eta_seconds is None else f", about {status.sync_eta_seconds:,.0f} s left"
             return f"syncing to epoch {status.sync_target_epoch}{eta}"
     if not status.has_task:
-        return "only voting, because the run is starting, is paused or settles its last credit and audits"
+        return f"only voting, because {status.no_task_reason or 'this epoch has no task'}"
     if status.group is None:
         return "waiting for a group; it votes meanwhile, but earns no credit"
     if status.idle_epoch_count > MAX_IDLE_EPOCH_COUNT:

@@ -5,9 +5,10 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from loom_mesh.audit.summaries import list_credits, summarize_entry
+from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.bitmaps import encode_plain_mask
 from loom_mesh.chain.genesis import Genesis
-from loom_mesh.chain.records import Index, LedgerEntry
+from loom_mesh.chain.records import ExpiredBan, Index, LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.stored_runs.interface import CreditView as CreditView
@@ -81,11 +82,19 @@ def describe_overview(
 ) -> dict[str, object]:
     """Summarize the mesh for the dashboard, with at most `MAX_OVERVIEW_ROW_COUNT` other nodes in each list."""
     nodes, registry, era = describe_credits(state).nodes, set(state.registry), state.assignments[0].era
-    ranking = sorted(range(len(nodes)), key=lambda index: nodes[index].credit, reverse=True)
+    accounts = list_all_accounts(state)
+    # The operator can ban a key that has never joined.
+    member_ids = [index for index, node in enumerate(nodes) if node.public_key or node.credit or not node.is_banned]
+    ranking = sorted(member_ids, key=lambda index: nodes[index].credit, reverse=True)
     listed_ids = dict.fromkeys([*ranking[:MAX_OVERVIEW_ROW_COUNT], *([] if own_id is None else [own_id])])
-    bans = [(node, None) for node in nodes if node.is_banned and node.node_id is None] + [
-        (nodes[node_id], ban) for node_id, ban in state.banned.items()
-    ]
+    bans = [(node, account.ban) for node, account in zip(nodes, accounts, strict=True) if node.is_banned]
+    inherited_accounts = genesis.predecessor.accounts if genesis.predecessor else ()
+    inherited_bans = {account.key_hash.hex() for account in inherited_accounts if account.is_banned}
+
+    def get_ban_epoch(node: CreditView, ban: ExpiredBan | None) -> int | None:
+        return ban.epoch if ban and node.key_hash not in inherited_bans else None
+
+    bans.sort(key=lambda item: get_ban_epoch(*item) or 0)
     return {
         "run_name": genesis.config.name,
         "parameter_count": genesis.config.model.parameter_count,
@@ -94,7 +103,7 @@ def describe_overview(
         "trained_epoch_count": state.trained_epoch_count,
         "checkpoints": [msgspec.structs.replace(describe_checkpoint(entry), entry=None) for entry in recent_entries],
         "membership": {
-            "account_count": len(nodes),
+            "account_count": len(member_ids),
             "registered_count": len(registry),
             "quorum": compute_quorum(len(registry)),
             "outbound_only_count": len(registry) - len(state.roster.public_nodes),
@@ -113,7 +122,7 @@ def describe_overview(
             "alarms": [{"epoch": case.epoch, "group": case.group} for case in state.audits.alarms],
         },
         "banned": [
-            asdict(node) | {"offence": ban.offence if ban else None, "ban_epoch": ban.epoch if ban else None}
+            asdict(node) | {"offence": ban.offence if ban else None, "ban_epoch": get_ban_epoch(node, ban)}
             for node, ban in bans[-MAX_OVERVIEW_ROW_COUNT:]
         ],
         "leaderboard": [

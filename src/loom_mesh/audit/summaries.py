@@ -65,8 +65,11 @@ def summarize_entry(entry: LedgerEntry) -> EntrySummary:
 def list_credits(state: ChainState) -> list[CreditView]:
     registry, nodes = set(state.registry), []
     for index, account in enumerate(list_all_accounts(state)):
-        identity = state.accounts[index].identity if index < len(state.accounts) else None
-        node_id, name, key = (index, identity.name, identity.public_key.hex()) if identity else (None, "", "")
+        identity = (
+            state.accounts[index].identity if index < len(state.accounts) else account.ban and account.ban.identity
+        )
+        node_id = index if index < len(state.accounts) else None
+        name, key = (identity.name, identity.public_key.hex()) if identity else ("", "")
         key_hash = account.key_hash.hex()
         nodes.append(CreditView(node_id, name, key, account.credit, index in registry, account.is_banned, key_hash))
     return nodes

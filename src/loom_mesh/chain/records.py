@@ -2,7 +2,7 @@
 
 import functools
 from enum import IntEnum
-from typing import Annotated, NamedTuple, TypeAlias
+from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
@@ -126,6 +126,17 @@ class SliceEntry(Record, frozen=True):
 Manifest: TypeAlias = tuple[SliceEntry, ...]
 
 
+Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
+
+
+class ExpiredBan(Record, frozen=True):
+    """Tells people who was banned and why. No rule reads it."""
+
+    offence: Offence
+    epoch: Index  # Of the run in which the key was banned.
+    identity: Identity | None = None  # None if the key had no account then.
+
+
 class ExpiredAccount(Record, frozen=True):
     """What remains of an account whose node id was reused. Its key gets the credit back with a Join."""
 
@@ -133,6 +144,7 @@ class ExpiredAccount(Record, frozen=True):
     credit: Index
     is_banned: bool
     admission_id: Annotated[bytes, Meta(max_length=ADMISSION_ID_BYTES)] = b""  # Empty before genesis version 5.
+    ban: ExpiredBan | None = None  # Also None for a ban before genesis version 6.
 
 
 class InvitationProof(Record, frozen=True):

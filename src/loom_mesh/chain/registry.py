@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT, AbsenceEditor
+from loom_mesh.chain.accounts import expire_account
 from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.admission_ids import derive_admission_id
 from loom_mesh.chain.bitmaps import decode_mask, select_members
@@ -17,6 +18,7 @@ from loom_mesh.chain.records import (
     Certificate,
     Departure,
     ExpiredAccount,
+    ExpiredBan,
     Join,
     Kind,
     Presence,
@@ -177,7 +179,8 @@ class RegistryEditor:
         else:
             bucket = self._expired_accounts.get(key_hash[0], ())
             expired = next((item for item in bucket if item.key_hash == key_hash), ExpiredAccount(key_hash, 0, True))
-            self._replace_expired_account(key_hash, replace(expired, is_banned=True))
+            ban = expired.ban or ExpiredBan("removal", self._state.epoch + 1)
+            self._replace_expired_account(key_hash, replace(expired, is_banned=True, ban=ban))
 
     def revoke_invitation(self, invitation_id: bytes, expiry_epoch: int) -> None:
         self._used_invitations[invitation_id] = max(expiry_epoch, self._used_invitations.get(invitation_id, 0))
@@ -250,11 +253,8 @@ class RegistryEditor:
         if self._state.epoch - removal_epoch < 2 * self._genesis.config.mesh.era_epochs + EXPIRY_MARGIN_EPOCHS:
             return len(self._accounts)
         del self._removal_epochs[node_id]
-        account = self._accounts[node_id]
-        key_hash = hash_public_key(account.identity.public_key)
-        is_banned = self.banned.pop(node_id, None) is not None
-        expired = ExpiredAccount(key_hash, self._credits[node_id], is_banned, account.admission_id)
-        self._replace_expired_account(key_hash, expired)
+        expired = expire_account(self._accounts[node_id], self._credits[node_id], self.banned.pop(node_id, None))
+        self._replace_expired_account(expired.key_hash, expired)
         return node_id
 
     def _replace_expired_account(self, key_hash: bytes, *replacement: ExpiredAccount) -> None:

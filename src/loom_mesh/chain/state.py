@@ -3,7 +3,7 @@
 import functools
 import itertools
 from collections.abc import Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from loom_mesh.chain.records import (
     Upgrade,
     hash_public_key,
 )
+from loom_mesh.chain.records import Offence as Offence
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.blob_tree import build_index_blobs
 from loom_mesh.crypto.hashing import hash_bytes
@@ -39,8 +40,6 @@ STATE_CHUNK_BYTES = 4096
 MAX_ASSIGNMENT_COUNT = 2 * RECENT_EPOCH_COUNT  # In an encoded state. Each can expand to a copy of the registry.
 
 _PROFILE_TABLES = ProfileTableCache()
-
-Offence = Literal["equivocation", "false_result", "false_accusation", "forgery", "removal"]
 
 
 class Account(Record, frozen=True):

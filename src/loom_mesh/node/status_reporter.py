@@ -1,6 +1,6 @@
 """Explains a node's state: its phase, why finalization stalls, and whether the volunteer must act."""
 
-from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase
+from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase, explain_missing_task
 from loom_mesh.chain.checkpoints import create_commitment
 from loom_mesh.chain.records import AdoptWeights, hash_public_key
 from loom_mesh.chain.state import ChainState
@@ -142,6 +142,7 @@ class StatusReporter:
             inherited_audit_alarms=tuple(local.rules.genesis.describe_inherited_alarms()),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             has_task=state.assignments[0].has_task,
+            no_task_reason=explain_missing_task(state.assignments[0]),
             epoch_seconds=local.timing.epoch_seconds,
             upgrade_notice=self.upgrade_notice,
         )

@@ -30,7 +30,7 @@ const createNodeLabel = (node, suffix = "") =>
   createElement(
     "span",
     { title: node.public_key || node.key_hash },
-    createElement("bdi", {}, node.public_key ? node.name : "Expired account"),
+    createElement("bdi", {}, node.public_key ? node.name : "Key without an account"),
     createElement("small", {}, ` ${(node.public_key || node.key_hash).slice(0, 8)}${suffix}`),
   );
 
@@ -57,6 +57,7 @@ function renderStatus(status, overview) {
   setContent("state", `This node is ${status.activity}.`);
   getElement("state").className = status.phase === "banned" ? "alert" : "";
   const alerts = [
+    status.phase === "banned" && `This page is outdated: a banned node stops following the run, so it shows epoch ${status.finalized_epoch}. Another node has the final credit and rank.`,
     ...status.audit_alarm_epochs.map((epoch) => `Audit alarm: a merged update of epoch ${epoch} failed replay.`),
     ...(status.dropped_audit_count ? [`Audit alarm: the inputs of ${status.dropped_audit_count} sampled merges were withheld.`] : []),
     ...status.inherited_audit_alarms.map((text) => `Audit alarm: ${text}.`),
@@ -77,7 +78,8 @@ function renderStatus(status, overview) {
     ["Tokens per second", formatOptional(training.tokens_per_second, formatCount)],
     ["Expected end", formatOptional(training.remaining_seconds, formatEndTime)],
     // Only the aggregators of a phase see its votes.
-    !status.is_observer && ["Votes held / needed", `${status.votes_held || "unknown"} / ${status.votes_needed}`],
+    !status.is_observer &&
+      (status.votes_held ? ["Votes held / needed", `${status.votes_held} / ${status.votes_needed}`] : ["Votes needed", status.votes_needed]),
   ];
   const createItem = ([term, value]) =>
     createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value));
@@ -139,8 +141,10 @@ function renderOverview({ checkpoints, membership, era, audits, banned, leaderbo
     `${group.registered_count} of ${group.size}`,
     era.threshold,
   ]));
-  setContent("ban-note", membership.banned_count > banned.length ? `${banned.length} of ${membership.banned_count}` : "");
-  const describeBan = (node) => (node.public_key ? `${OFFENCES[node.offence]}, epoch ${node.ban_epoch}` : "unknown");
+  const banNote = [`${banned.length} of ${membership.banned_count}, `, createElement("a", { href: "v1/credits" }, "all")];
+  setContent("ban-note", ...(membership.banned_count > banned.length ? banNote : []));
+  const describeBan = ({ offence, ban_epoch: epoch }) =>
+    offence ? `${OFFENCES[offence]}, ${epoch === null ? "in an earlier run" : `epoch ${epoch}`}` : "reason unknown";
   setRows("bans", banned.map((node) => [createNodeLabel(node), describeBan(node)]));
   setRows("leaderboard", leaderboard.map((node) => [
     createNodeLabel(node, node.public_key && node.public_key === status.public_key ? " (this node)" : ""),
@@ -157,6 +161,9 @@ async function fetchResponse(path) {
   const { error } = await response.json().catch(() => ({}));
   throw new Error(error ?? `status ${response.status}`, { cause: response.status });
 }
+
+// Without a response, the message is the browser's own.
+const describeError = (error) => (error.cause ? error.message : "the node does not answer");
 
 const fetchJson = async (path) => (await fetchResponse(path)).json();
 
@@ -196,30 +203,44 @@ getElement("lookup").addEventListener("submit", async (event) => {
     const checkpoint = await fetchJson(`v1/checkpoints/${epoch}`);
     showResult(createHashLink(checkpoint), " · ", createWeightsLink(checkpoint));
   } catch (error) {
-    showResult(error.message);
+    showResult(describeError(error));
   }
 });
 
-let latestDownload = null;
+const downloadNotes = new Map();
+const pendingDownloads = new Set();
 
 // Old weights may take minutes to rebuild. A request with an offset after their end has no body, and tells when they are ready.
+async function waitForWeights(path) {
+  while (true) {
+    try {
+      return await fetchResponse(`${path}?offset=${MAX_WEIGHTS_OFFSET}`);
+    } catch (error) {
+      if (error.cause !== 429 && error.name !== "TimeoutError") throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
+  }
+}
+
 document.addEventListener("click", async (event) => {
   const link = event.target.closest("a[download]");
   if (!link) return;
   event.preventDefault();
-  const download = (latestDownload = link.cloneNode());
-  const showNote = (text) => setContent("download-note", `${link.getAttribute("aria-label")}: ${text}`);
+  const download = link.cloneNode();
+  const name = download.getAttribute("aria-label");
+  const showNote = (text) => setContent("download-note", [...downloadNotes.set(name, `${name}: ${text}`).values()].join("\n"));
+  if (pendingDownloads.has(name)) return;
+  for (const other of downloadNotes.keys()) if (!pendingDownloads.has(other)) downloadNotes.delete(other);
+  pendingDownloads.add(name);
   showNote("the node is preparing them");
-  while (download === latestDownload) {
-    try {
-      await fetchResponse(`${link.getAttribute("href")}?offset=${MAX_WEIGHTS_OFFSET}`);
-      download.click();
-      return showNote("the download has started");
-    } catch (error) {
-      if (error.cause !== 429 && error.name !== "TimeoutError") return showNote(error.message);
-    }
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
+  try {
+    await waitForWeights(download.getAttribute("href"));
+    download.click();
+    showNote("the download has started");
+  } catch (error) {
+    showNote(describeError(error));
   }
+  pendingDownloads.delete(name);
 });
 
 refreshDashboard();
