@@ -6,6 +6,7 @@ long the faults have lasted, and so does each of the next blocks.
 
 import random
 
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.testbed.simulator.config import Fault, FaultAction, SimulationConfig
 from loom_mesh.testbed.simulator.host import Host
@@ -89,20 +90,34 @@ class QuorumFaultSimulation(Simulation):
         return max(fault.start_seconds + (fault.duration_seconds or 0) for fault in faults)
 
     def _wait_for_block(self) -> float:
-        """Return the seconds until the next finalization."""
+        """Return the seconds until the next finalization, from the time at which a quorum runs."""
         state, start_time = self.monitor.latest_state, self.scheduler.now
-        registered = [
-            host for host in self.hosts if state.find_node_id(host.settings.key.transport_key) in state.registry
-        ]
-        # A departure can be finalized before the crashes are known. A leaver that is registered must keep running.
-        if sum(host not in self._crashed_hosts for host in registered) < compute_quorum(len(registered)):
-            while self._crashed_hosts:
-                self.start_process(self._crashed_hosts.pop())
         timeout_seconds = MAX_RECOVERY_EPOCHS * self.epoch_seconds
-        if not self.run_until(lambda: self.monitor.latest_state is not state, timeout_seconds):
+        if not self.run_until(lambda: self.monitor.latest_state is not state or self._lacks_quorum(), timeout_seconds):
             self.monitor.add_violation("recovery", f"epoch {state.epoch + 1} exceeded {timeout_seconds=:.0f}")
             self.run_to_epoch(state.epoch + 1)
+        elif self.monitor.latest_state is state:
+            for host in self._list_absent_hosts():
+                self.start_process(host)
+            return self._wait_for_block()
         return self.scheduler.now - start_time
+
+    def _lacks_quorum(self) -> bool:
+        """A departure can be finalized before the crashes are known."""
+        node_count = len(self.monitor.latest_state.registry)
+        return node_count - len(self._list_absent_hosts()) < compute_quorum(node_count)
+
+    def _list_absent_hosts(self) -> list[Host]:
+        """Return the registered hosts that may be down. A registry that cannot shrink releases its leavers."""
+        state = self.monitor.latest_state
+        return [
+            host
+            for host in self.hosts
+            if not host.is_running and host.index in state.registry
+            if host in self._crashed_hosts
+            or len(state.registry) <= MIN_REGISTRY_SIZE
+            or host.index in state.retained_leavers
+        ]
 
     def _list_public_hosts(self) -> list[Host]:
         return [host for host in self.hosts if host.is_running and not host.link.is_outbound_only]
