@@ -4,7 +4,7 @@ import pytest
 
 from loom_mesh.chain.records import Kind
 from loom_mesh.consensus.hotstuff import Consensus
-from loom_mesh.testbed.simulator.config import Fault
+from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -112,3 +112,17 @@ def test_mesh_continues_while_the_disk_of_its_only_public_node_is_full(seed):
     public.disk.is_full = False
     epoch = simulation.monitor.latest_state.epoch
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))
+
+
+def test_voter_that_lags_by_several_epochs_is_served_once_the_quorum_needs_it():
+    """Payloads and traffic windows have their default size, so the first renewal comes late."""
+    simulation = Simulation(SimulationConfig(node_count=7))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(6))
+    simulation.network.add_fault(partition := Fault(0, "partition", (0,)))
+    assert simulation.run_to_epoch(12)
+    epoch_seconds = simulation.hosts[1].process.core.local.timing.epoch_seconds
+    for host in simulation.hosts[-2:]:
+        simulation.stop_process(host)
+    simulation.advance_time(3 * epoch_seconds)
+    simulation.network.remove_fault(partition)
+    assert wait_for_block(simulation, MAX_DELAY_EPOCHS * epoch_seconds)

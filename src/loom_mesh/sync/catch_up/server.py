@@ -36,6 +36,7 @@ MIN_LIMITED_SERVER_COUNT = 3  # Fewer public nodes serve as much as their budget
 MAX_SCARCE_PUBLIC_SHARE = 1 / 3
 LONG_PAUSE_WINDOWS = 16  # A shorter pause spends its renewals only on registered nodes.
 MAX_VOTER_LAG_EPOCHS = 3
+STALLED_WINDOW_COUNT = 2  # From this overdue window on, registered nodes with a longer lag count as voters too.
 MAX_URGENT_LAG_EPOCHS = 16
 PREFERRED_LAGGING_COUNT = 2  # Of the nodes that bypass the order, these get a busy server's last bytes.
 URGENT_QUOTA_EPOCHS = 4  # Of deltas and entries, per requester.
@@ -262,6 +263,11 @@ class SyncServer:
     def _is_voter_request(self, peer: bytes, key: ChunkKey) -> bool:
         return key.index > self._state.epoch - MAX_VOTER_LAG_EPOCHS and self._bypasses_order(peer, key)
 
+    def _may_complete_quorum(self, peer: bytes, key: ChunkKey) -> bool:
+        """Return whether the epoch has outlasted a failed view, and a registered node needs `key` to vote again."""
+        is_registered = self._state.find_node_id(peer) in self._state.registry
+        return self._overdue_count >= STALLED_WINDOW_COUNT and is_registered and self._is_urgent(peer, key)
+
     def _is_voting(self, peer: bytes) -> bool:
         """Where a peer has few other servers, its lag counts before the chain records a missed heartbeat."""
         if peer in self._lagging_peers and len(self._state.roster.public_nodes) < MIN_LIMITED_SERVER_COUNT:
@@ -323,7 +329,7 @@ class SyncServer:
     def _estimate_affordable_size(self, peer: bytes, key: ChunkKey) -> int | None:
         """In an overdue epoch, only voters are served, since failed views need the rest of the budget."""
         budget, size = self._transport.budget, self._chunks.estimate_size(key)
-        is_voter = self._is_voter_request(peer, key)
+        is_voter = self._is_voter_request(peer, key) or self._may_complete_quorum(peer, key)
         if size is None or (self._is_overdue() and not is_voter):
             return None
         if self._serves_only_spare_bytes():
