@@ -41,6 +41,7 @@ class Pacemaker:
         self._timers, self._on_view_expired = Timers(outbox), on_view_expired
         self._view_time = self._block_time = outbox.time()  # When the view opened, and since when votes are possible.
         self._has_timer = False
+        self._leader_times: dict[int, float] = {}  # By view, when its leader opens it at the latest.
         # Timeouts that are too short for any leader would otherwise finalize only default blocks.
         self._timeout_exponent = aggregators.failed_round_count // 2
         self.local, self.view = local, voter.log.view
@@ -118,6 +119,14 @@ class Pacemaker:
         """Votes in the active view are possible from now on."""
         self._block_time = self._outbox.time()
 
+    def open_next_view(self, lacks_body: bool) -> None:
+        """A node that lacks a block's body leaves its view early. The next leader may have voted, and stays."""
+        view = self.view
+        if lacks_body and view not in self._proposals.equivocated_views and self._block_time < math.inf:
+            spread_seconds = self.get_timeout_factor() * self.local.timing.spread_seconds
+            self._leader_times[view + 1] = self._compute_vote_deadline(self.get_phase_seconds(), spread_seconds)
+        self.open_view(view + 1)
+
     def schedule_timeout(self) -> None:
         # A proposal can precede its slices by a whole epoch, and those have their own deadlines.
         delay = self._compute_deadline() - self._outbox.time()
@@ -137,7 +146,10 @@ class Pacemaker:
         timing, factor, log = self.local.timing, self.get_timeout_factor(), self._voter.log
         phase_seconds, spread_seconds = self.get_phase_seconds(), factor * timing.spread_seconds
         active_view = self.find_active_view()
-        deadline = self._view_time + self._compute_proposal_seconds(phase_seconds, spread_seconds)
+        start_time = self._view_time
+        if self.view not in self._proposals.by_view and self.view not in self._proposals.rejected_views:
+            start_time = max(start_time, self._leader_times.get(self.view, start_time))
+        deadline = start_time + self._compute_proposal_seconds(phase_seconds, spread_seconds)
         has_block = self.view == log.lock_view or self.view in self._proposals.by_view
         if active_view == log.lock_view or (log.lock and active_view is None and has_block):
             is_contested = any(view > log.lock_view for view in self._proposals.by_view)
@@ -151,10 +163,14 @@ class Pacemaker:
         if self.view == active_view and self._proposals.find_proposal(self.view + 1):
             # The nodes that got this view's block too late have voted for that one, and a quorum may need them.
             return self._block_time + spread_seconds + MIN_VOTE_PHASES * phase_seconds
+        return max(deadline, self._compute_vote_deadline(phase_seconds, spread_seconds))
+
+    def _compute_vote_deadline(self, phase_seconds: float, spread_seconds: float) -> float:
+        """Return when the lock on the active view's block is overdue."""
         if self._needs_newcomers:  # They request the data only once they have the proposal.
             byte_count = self.local.state.assignments[0].era.exchange.delta_inbound_bytes + self.local.plan.body_bytes
-            spread_seconds += 2 * (phase_seconds + timing.estimate_transfer_seconds(byte_count))
-        return max(deadline, self._block_time + 1.5 * spread_seconds + PREPARE_PHASES * phase_seconds)
+            spread_seconds += 2 * (phase_seconds + self.local.timing.estimate_transfer_seconds(byte_count))
+        return self._block_time + 1.5 * spread_seconds + PREPARE_PHASES * phase_seconds
 
     def _compute_proposal_seconds(self, phase_seconds: float, spread_seconds: float) -> float:
         """Return how long the open view lasts without a block."""

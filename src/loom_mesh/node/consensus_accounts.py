@@ -1,4 +1,4 @@
-"""The urgency of each message of consensus. A window that fills sheds retries and later rounds first."""
+"""The urgency of each message of consensus. A window that fills sheds retries first, and then later rounds."""
 
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
@@ -24,7 +24,7 @@ def _get_view_account(view: int) -> TrafficAccount:
 def _get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
     kind, view = vote.topic.kind, vote.topic.index
     if kind == Kind.TIMEOUT:
-        return TrafficAccount.DECISION if view < VIEWS_PER_ROUND else TrafficAccount.RETRY
+        return _get_view_account(view + 1)  # It opens that view.
     if kind == Kind.COMMIT or (kind, view) == (Kind.PREPARE, VIEWS_PER_ROUND):
         return TrafficAccount.DECISION
     if isinstance(vote, Acknowledgement) or vote.needs_acknowledgement:
