@@ -6,7 +6,8 @@ import pytest
 
 
 @pytest.mark.parametrize(
-    ("age_seconds", "options", "has_warning"), [(0, "", False), (9000, "", True), (9000, "--last-epoch 2", False)]
+    ("age_seconds", "options", "has_warning"),
+    [(0, "", False), (600, "", True), (9000, "", True), (9000, "--last-epoch 2", False)],
 )
 def test_latest_epoch_of_an_idle_directory_has_a_warning(run_loom, stored_chain, age_seconds, options, has_warning):
     stored_chain.archive.store.close()

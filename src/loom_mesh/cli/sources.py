@@ -27,6 +27,7 @@ from loom_mesh.stored_runs.interface import RemoteSource, ReplayOptions, RunRead
 
 MIRROR_OUTAGE_TIMEOUT_SECONDS = 600.0  # A verification cannot resume.
 IDLE_STORE_SECONDS = 1800.0
+STOPPED_STORE_SECONDS = 120.0  # Without a running node, no long epoch explains an unchanged store.
 
 
 @contextlib.contextmanager
@@ -279,7 +280,8 @@ def _warn_of_idle_store(reader: RunReader, epoch: int) -> None:
             if (status := (reader.source.directory / name).stat()).st_size:  # A reader can create an empty log.
                 write_times.append(status.st_mtime)
     idle_seconds = time.time() - max(write_times, default=math.inf)
-    if idle_seconds > IDLE_STORE_SECONDS:
+    directory = DataDirectory(reader.source.directory.parent)
+    if idle_seconds > STOPPED_STORE_SECONDS and (idle_seconds > IDLE_STORE_SECONDS or not directory.is_locked()):
         with contextlib.suppress(ChainError):  # The command reports it.
             if not reader.read_state(epoch).is_finished:
                 age = format_duration(idle_seconds)

@@ -168,6 +168,7 @@ class Follower:
             credit=0,
             credit_refusals={},
             pending_audit_count=len(state.audits.pending),
+            inherited_audit_alarms=tuple(genesis.describe_inherited_alarms()),
             audit_alarm_epochs=[case.epoch for case in state.audits.alarms],
             dropped_audit_count=state.audits.dropped_count,
             abandoned_audit_epochs=state.audits.abandoned_epochs,
