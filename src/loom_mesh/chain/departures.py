@@ -27,18 +27,21 @@ def select_public_nodes(accounts: Sequence[Account], node_ids: Set[int]) -> set[
     return {node_id for node_id in node_ids if is_public(accounts[node_id].profile.reachability)}
 
 
-def _select_needed_public_nodes(accounts: Sequence[Account], present: Set[int], leavers: Set[int]) -> list[int]:
-    """Return the leavers without which `present` has no public node, or none in the only family of some members."""
-    if not (public_leavers := sorted(select_public_nodes(accounts, leavers))):
+def _select_secondary_relay(
+    accounts: Sequence[Account], staying: Set[int], leavers: Set[int], absent: Set[int]
+) -> list[int]:
+    """Return one dual-stack public leaver, if the quorum needs members that can connect to no other public node."""
+    classes = {node: accounts[node].profile.reachability for node in staying - absent}
+    public_classes = set(filter(is_public, classes.values()))
+    cut_off = [
+        reachability
+        for reachability in classes.values()
+        if not (split_levels(reachability)[0] or any(can_connect(reachability, other) for other in public_classes))
+    ]
+    if not cut_off or has_live_quorum(len(staying), len(staying & absent) + len(cut_off)):
         return []
-    classes = {accounts[node].profile.reachability for node in present}
-    needed: list[int] = []
-    for member_class in sorted(item for item in classes if not split_levels(item)[0]):
-        if not any(is_public(other) and can_connect(member_class, other) for other in classes):
-            needed += [
-                node for node in public_leavers if can_connect(member_class, accounts[node].profile.reachability)
-            ][:1]
-    return sorted(set(needed)) if needed or any(map(is_public, classes)) else public_leavers[:1]
+    candidates = sorted(select_public_nodes(accounts, leavers), key=lambda node: (node in absent, node))
+    return [node for node in candidates if can_connect(min(cut_off), accounts[node].profile.reachability)][:1]
 
 
 def _compute_min_size(earlier_size: int) -> int:
@@ -66,9 +69,12 @@ def select_departures(
     if len(staying) < compute_quorum(min_size):  # The whole mesh is stopping. Any quorum of it can resume the run.
         return DepartureResult([], sorted(leavers))
     result = DepartureResult([], [])
-    result.retained.extend(_select_needed_public_nodes(accounts, staying - absent, leavers))
+    deferred = _select_secondary_relay(accounts, staying, leavers, absent)
+    has_public_node = deferred or select_public_nodes(accounts, staying - absent)
+    if (public_leavers := select_public_nodes(accounts, leavers)) and not has_public_node:
+        result.retained.append(min(public_leavers))
     node_count, absent_count = len(registry), len(absent)
-    candidates = sorted(leavers - set(result.retained), key=lambda node_id: (node_id not in absent, node_id))
+    candidates = sorted(leavers - {*deferred, *result.retained}, key=lambda node_id: (node_id not in absent, node_id))
     max_count = min(len(candidates), max(0, node_count - min_size))
     allowed_count = min(max_count, max(0, node_count - _compute_min_size(earlier_size)))
     absent_leaver_count = len(absent & set(candidates))
