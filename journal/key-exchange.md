@@ -74,12 +74,27 @@ A first datagram to a node that is known only by its static key can be decrypted
 In the first 12 epochs of 256 simulated nodes, each opened three paths per epoch. With a lookup for each, a public node would pay 0.5 kB per epoch for the first
 option, and 2.6 kB for the last. Failed views open several times as many.
 
-None was built, since the tests in `tests/network/test_neighbors.py` show how little a thief gains:
+None is in use, since the tests in `tests/network/test_neighbors.py` show how little a thief gains:
 
 - **Decryption** yields the target's key prefix and the addresses of both. The next datagrams show that prefix and the public addresses in the clear, and the stolen key may
   look up any address itself. Only the private addresses behind the routers are new.
 - **A forged reply** misdirects no message. A public record needs its owner's signature, and any other causes an empty datagram with a short hop limit. The requester asks again.
 - **A forged lookup** makes the directory send a `Connect`, which the holder of that directory's key can send anyway. A handshake then authenticates both sides.
+
+### The last option, built again for release 0.5.0
+
+Every lookup waited for a handshake: `Endpoint._is_sessionless` always false. That closes the hole, and the test that shows it passes. `benchmarks/epoch_time.py` simulated one seed of each, without and with the change:
+
+| Scenario | Worst window, share of the cap | Epoch 1, s | Bytes sent per node and epoch |
+|---|---|---|---|
+| `benchmark-512` with 256 nodes, 5 epochs | 0.52, 0.56 | 16.3, 16.5 | 6,220, 6,966 |
+| 512 nodes, 7 epochs | 0.53, 0.64 | 16.9, 17.8 | 5,097, 5,310 |
+| 1,024 nodes, 5 epochs | 0.67, 0.86 | 19.2, 20.5 | |
+| `faults-4000` with 256 nodes, 16 epochs, the kills at epoch 7 and the partition at 11 | 0.88, 0.87 | 16.7, 17.1 | 12,217, 13,047 |
+
+Unlike the first attempt, it kept the cap in all four. But its excess in the worst window doubles with the mesh, by 0.04, 0.11 and 0.19 of the cap, which extrapolates to a breach from about 2,000 nodes.
+A simulation of 2,048 did not finish in time, so that breach is not shown. The change also fails two tests in `tests/network/`: a punched path opens too late for `test_punched_path_costs_few_bytes_and_no_handshake_with_the_directory_node`,
+and `test_newcomer_with_one_contact_reaches_every_member` misses one member, which was not traced. It is not adopted yet. If 4,000 nodes keep the cap with it, it should be, and `lookup_datagrams.py` can then be deleted.
 
 ## Remaining
 
