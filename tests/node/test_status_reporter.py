@@ -345,3 +345,14 @@ def test_node_without_a_recent_task_is_not_called_too_slow(monkeypatch):
         assert status.task_seconds == 0
     assert simulation.run_until(lambda: core.get_status().task_seconds)
     assert "no task" not in describe_activity(core.get_status())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reasons are kept only in memory")
+def test_restart_keeps_the_reasons_for_epochs_without_credit():
+    simulation = create_simulation(Fault(10, "crash", (0,), duration_seconds=10))
+    simulation.advance_time(21)
+    host = simulation.hosts[0]
+    refusals = wait_for_refusals(simulation, host).credit_refusals
+    simulation.restart_process(host, "intact")
+    simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 10)
+    assert min(refusals) in host.process.core.get_status().credit_refusals

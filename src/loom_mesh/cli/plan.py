@@ -133,6 +133,7 @@ def list_forecast_fields(
         ("  time to finish", f"{duration} for {epoch_count:,} epochs and {token_count:,} tokens"),
         ("  traffic per day", f"{typical} for a typical node, {worst} for the busiest"),
         ("  time to join", f"{join_time} with {downlink_text}"),
+        ("", "plus its share of the old epochs, if their holders would be no quorum, as in a small mesh"),
         ("Target loss", f"that of one tuned node after {target_count:,.0f} tokens"),
         (
             "  extrapolated time",
