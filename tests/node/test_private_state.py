@@ -161,3 +161,14 @@ def test_member_that_never_kept_up_or_is_far_behind_waits_for_an_offset_reset(
     finished_core, first_task_seconds, last_epoch
 ):
     assert list(run_load_spike(finished_core, first_task_seconds, last_epoch).results) == list(range(1, 7))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See journal/bugs/newcomer-waits-for-offset-window.md")
+def test_newcomer_from_a_snapshot_runs_a_task_within_eight_epochs():
+    mesh_settings = {"group_count": 1, "era_epochs": 1000, "snapshot_interval_epochs": 32}
+    simulation = run_simulation(create_small_config(mesh_settings, node_count=4, epoch_count=66, checkpoint_bytes=100))
+    host, monitor = simulation.admit_host(), simulation.monitor
+    simulation.run_until(lambda: len(monitor.latest_state.registry) == 5)
+    simulation.run_to_epoch(monitor.latest_state.epoch + 8)
+    assert any(name == "task_finished" for _, index, name, _ in monitor.records.events if index == host.index)
