@@ -29,7 +29,7 @@ class TrafficAccount(IntEnum):
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations, claims of credit, and queries about stored history.
-    RETRY = auto()  # Repeated votes, and the timeouts of later rounds.
+    RETRY = auto()  # Repeated votes.
     RESYNC = auto()  # This node's downloads while it is behind.
     BLOCK_DATA = auto()  # The sketches and deltas of the next block, and all that this node requests.
     SYNC = auto()  # Serving nodes that are behind, and repair of old history.
