@@ -193,7 +193,8 @@ class BlockAssembler:
             return
         block = msgspec.msgpack.decode(encoded, type=Block)
         exchange = self._exchange
-        named = exchange.parse_versions(block.slices) if exchange else None
+        versions = b"" if block.slices == NO_RESULTS and block.view >= FIRST_EMPTY_VIEW else block.slices
+        named = exchange.parse_versions(versions) if exchange else None
         if exchange and not target.is_certified and not self._check_omissions(target, block, exchange, named):
             return
         if content := self._gather_content(target, block, named):
