@@ -90,11 +90,12 @@ Every lookup waited for a handshake: `Endpoint._is_sessionless` always false. Th
 | `benchmark-512` with 256 nodes, 5 epochs | 0.52, 0.56 | 16.3, 16.5 | 6,220, 6,966 |
 | 512 nodes, 7 epochs | 0.53, 0.64 | 16.9, 17.8 | 5,097, 5,310 |
 | 1,024 nodes, 5 epochs | 0.67, 0.86 | 19.2, 20.5 | |
+| 2,048 nodes, 3 epochs, only with the change | 0.79 | 23.6 | |
 | `faults-4000` with 256 nodes, 16 epochs, the kills at epoch 7 and the partition at 11 | 0.88, 0.87 | 16.7, 17.1 | 12,217, 13,047 |
 
-Unlike the first attempt, it kept the cap in all four. But its excess in the worst window doubles with the mesh, by 0.04, 0.11 and 0.19 of the cap, which extrapolates to a breach from about 2,000 nodes.
-A simulation of 2,048 did not finish in time, so that breach is not shown. The change also fails two tests in `tests/network/`: a punched path opens too late for `test_punched_path_costs_few_bytes_and_no_handshake_with_the_directory_node`,
-and `test_newcomer_with_one_contact_reaches_every_member` misses one member, which was not traced. It is not adopted yet. If 4,000 nodes keep the cap with it, it should be, and `lookup_datagrams.py` can then be deleted.
+Unlike the first attempt, it kept the cap in every run, at up to 0.19 of the cap more in the worst window. From the first three rows I expected a breach at 2,048 nodes, and was wrong. Only the last row includes training and faults.
+So the cap is no proven obstacle any more. The change still fails two tests in `tests/network/`: a punched path opens too late for `test_punched_path_costs_few_bytes_and_no_handshake_with_the_directory_node`,
+and `test_newcomer_with_one_contact_reaches_every_member` misses one member, which was not traced. It is not adopted yet, and the bug stays open with this fix left to try: trace that test, measure 4,000 nodes under faults, and delete `lookup_datagrams.py`.
 
 ## Remaining
 
