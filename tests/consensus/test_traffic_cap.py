@@ -280,6 +280,13 @@ def test_node_that_lacks_a_proposal_requests_at_most_two_copies_at_once(monkeypa
         instance = core.consensus.instance
         return instance and (instance.log.epoch, instance.log.prepared_view) == (8, 1)
 
+    def send_early_proposal(consensus, view, block):
+        """The third leader's timer can precede the second one's, and some peers would then skip view 1."""
+        if view < 2:
+            send_proposal(consensus, view, block)
+
+    send_proposal = Consensus._send_proposal
+    monkeypatch.setattr(Consensus, "_send_proposal", send_early_proposal)
     monkeypatch.setattr(Consensus, "handle_proposal", record_proposal)
     assert simulation.run_until(lambda: all(map(has_voted_in_second_view, peers)))
     is_dropping = False

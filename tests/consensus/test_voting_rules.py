@@ -18,7 +18,15 @@ from loom_mesh.consensus.partial_timeout import PARTIAL_TIMEOUT_GROUP
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.chunks import Chunk, ChunkRequest
 from loom_mesh.network.interface import Peer, Priority
-from loom_mesh.network.messages import Contribution, Poll, PollReply, Proposal, decode_message
+from loom_mesh.network.messages import (
+    Contribution,
+    Poll,
+    PollReply,
+    Proposal,
+    SignatureQuery,
+    SignatureReport,
+    decode_message,
+)
 from loom_mesh.sync.compression import compress_blob
 from loom_mesh.testbed.simulator.mesh import Mesh
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -54,6 +62,8 @@ class ScriptedMesh(Mesh):
             self._schedule_reply(PollReply(message.nonce, message.latest_epoch, 0))
         elif isinstance(message, ChunkRequest) and message.key.digest in self.encoded_blocks:
             self._schedule_reply(Chunk(message.key, compress_blob(self.encoded_blocks[message.key.digest])))
+        elif isinstance(message, SignatureQuery):
+            self._schedule_reply(SignatureReport(0, ()))
         elif isinstance(message, Contribution):
             self.votes.add((message.topic, message.digest))
 
