@@ -1,0 +1,13 @@
+# The third leader overtook the second when some nodes lacked a body
+
+**Found by** `tests/consensus/test_unspread_bodies.py`, after a change of the run id had redrawn its seed.
+
+**Symptom.** If half of 12 nodes could not rebuild the first body, 5 of 16 seeds ended in view 2, although the second leader was honest (simulated).
+
+**Cause.** A node without the body leaves view 0 early, so that a withholding leader costs little. It then timed view 1 from that moment. A second leader that had voted stayed in view 0 for twice as long.
+
+**Fix.** Until view 1 has a proposal, such a node times it from the end of a whole view 0. One of the 16 seeds still ends in view 2.
+
+**Cost.** A silent leader after a withholding one costs that whole view too.
+
+**Test.** The same one.
