@@ -34,9 +34,5 @@ def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute
 
 
 @pytest.mark.slow
-def test_epochs_of_such_a_bare_quorum_take_under_a_minute_on_sixteen_seeds(request):
-    """About a sixth of the seeds fail, and each change of the protocol selects others."""
-    seconds = max(map(measure_slowest_epoch, range(16)))
-    reason = "every certificate needs the slowest voter, whose views differ from those of the others"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert seconds < MAX_EPOCH_SECONDS
+def test_epochs_of_such_a_bare_quorum_take_under_a_minute_on_sixteen_seeds():
+    assert max(map(measure_slowest_epoch, range(16))) < MAX_EPOCH_SECONDS

@@ -154,3 +154,27 @@ def test_prepare_votes_of_a_failing_view_go_once_to_the_aggregators_of_a_healthy
     messages = [message for message in messages if getattr(message, "topic", None) in topics]
     assert {message.topic for message in messages} == set(topics)
     assert all(isinstance(message, Contribution) and not message.needs_acknowledgement for message in messages)
+
+
+def test_lock_that_crosses_the_next_proposal_costs_no_third_view(monkeypatch, request):
+    """Half of the nodes get the lock of view 0 just before the proposal of view 1, and the others just after it."""
+    simulation, withheld = start_mesh(10), []
+    accept_certificate, handle_proposal = Consensus._accept_certificate, Consensus.handle_proposal
+
+    def withhold_lock(consensus, certificate, sender=None):
+        if certificate.topic == Topic(Kind.PREPARE, EPOCH) and consensus.log.prepared_view < 1:
+            withheld.append(certificate)
+        else:
+            accept_certificate(consensus, certificate, sender)
+
+    def deliver_lock_first(consensus, sender, proposal):
+        if (proposal.block.epoch, proposal.view) == (EPOCH, 1) and consensus.local.node_id % 2:
+            accept_certificate(consensus, withheld[0], sender)
+        handle_proposal(consensus, sender, proposal)
+
+    monkeypatch.setattr(Consensus, "_accept_certificate", withhold_lock)
+    monkeypatch.setattr(Consensus, "handle_proposal", deliver_lock_first)
+    assert simulation.run_to_epoch(EPOCH)
+    reason = "a node that has voted in view 1 may not commit the lock of view 0"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert simulation.monitor.chain[EPOCH].entry.certificate.topic.index <= 1

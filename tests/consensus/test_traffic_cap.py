@@ -101,7 +101,7 @@ def measure_failed_rounds(monkeypatch, outbound_only_fraction, failure_count, se
         (0, 6, 0, True),
         (0, 6, 1, True),
         (0.8, 3, 4, False),
-        (0.8, 3, 0, True),
+        (0.8, 3, 0, False),
         (0.8, 3, 3, True),
     ],
 )
@@ -116,10 +116,8 @@ def test_rounds_that_fail_after_their_votes_need_no_more_than_one_allowance(
 
 
 @pytest.mark.slow
-def test_three_rounds_that_fail_behind_nat_exceed_the_cap_by_under_30_percent(monkeypatch, request):
+def test_three_rounds_that_fail_behind_nat_exceed_the_cap_by_under_30_percent(monkeypatch):
     max_bytes, cap_bytes = measure_failed_rounds(monkeypatch, outbound_only_fraction=0.8, failure_count=3, seed=9)
-    assert max_bytes < 1.5 * cap_bytes  # The expected failure must not hide more than one renewal of half a cap.
-    request.applymarker(EXCEEDS_CAP)
     assert max_bytes < 1.3 * cap_bytes
 
 
