@@ -88,6 +88,18 @@ def test_nodes_of_any_speed_end_the_wait_for_a_failed_exchange_together(monkeypa
     assert max(times) - simulation.monitor.chain[7].time < 8 * TASK_SECONDS
 
 
+def test_second_merge_waits_for_no_task_behind_a_first_merge_that_keeps_failing(monkeypatch):
+    mesh_settings = MESH | {"max_fan_in": 2, "task_seconds": 60}
+    simulation = start_mesh(monkeypatch, lambda *_: False, mesh_settings)
+    core = simulation.hosts[0].process.core
+    assert simulation.run_until(lambda: core.tip.state.epoch == 2)
+    exchange, now = core.exchange.epochs[3], core.outbox.time()
+    topology, deadlines = exchange.assignment.era.exchange.topology, exchange.deadlines
+    inputs = topology.list_inputs(topology.role_count - 1)
+    deadlines.attested_mask = topology.build_group_mask(inputs[0])
+    assert deadlines.compute_unlikely_deadline(inputs, now) < now + deadlines.estimate_stage_seconds(inputs)
+
+
 def test_merger_without_room_for_optional_transfers_repairs_the_inputs_of_the_next_block(monkeypatch):
     requested_keys = set()
 

@@ -96,7 +96,8 @@ class Deadlines:
         stay unlikely for good.
         """
         wait_seconds = UNLIKELY_WAIT_SHARE * self.estimate_stage_seconds(outputs)
-        deadline = progress_time + max(self._estimate_task_seconds(outputs), wait_seconds)
+        is_merged = self._get_stage(outputs) > 0  # The other merges of that stage have already waited for the tasks.
+        deadline = progress_time + max(0 if is_merged else self._estimate_task_seconds(outputs), wait_seconds)
         lead = self._assignment.epoch - self._channel.local.state.epoch
         if lead <= 1 or outputs == self._topology.delta_outputs:
             return deadline
