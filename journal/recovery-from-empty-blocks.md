@@ -40,6 +40,32 @@ The last three rows had no overrun. In seed 12, the first views of blocks 12, 13
 
 A group whose five latest tasks all took over 1.5 times the plan uses that measurement, and so does a node that runs its first task. Tasks of a fixed size keep the measured deadlines, since the chain does not know their duration.
 
+## New seeds
+
+Simulated at `016d7963`, one run each. A usual epoch takes about 19 s. All blocks from 11 on have a delta, except the bold one. Four seeds omit one of 20 groups in some blocks.
+
+| Seed | Seconds of blocks 8 to 10, which are empty | Blocks 11 to 18 | Overruns |
+|---|---|---|---|
+| 31 | 61, 11, 11 | 34, 32, 27, 28, 22, 26, 16, 29 | 1 |
+| 32 | 75, 13, 22 | 33, 40, 36, 22, 25, 21, 28, 19 | 4 |
+| 33 | 59, 11, 8 | 33, 33, 28, 29, 23, 19, 22, 19 | 2 |
+| 34 | 73, 11, 12 | 41, 33, 32, 23, 24, 20, 28, 22 | 5 |
+| 35 | 62, 12, 12 | 41, 37, 29, 27, 24, 20, 23, 25 | 0 |
+| 36 | 61, 10, 7 | 34, 35, 39, 29, 29, 29, 27, 23 | 6 |
+| 37 | 80, 12, 12 | 31, 30, 27, 24, 16, 25, 23, 21 | 3 |
+| 38 | 63, 11, 10 | 32, 31, 28, 46, 23, **115**, 25, 40 | 33 |
+
+Except in seed 38, all overruns precede block 11. Public nodes then pay for the handshakes and rollback checks of all their peers.
+
+**Seed 38 showed one more breach.** One first merge had missed a block, so its result was unlikely. That should shorten the wait for it, but the second merge then waited 45 s for the row's tasks, and its slice split
+the voters. It now waits for no task. From the same state after block 15, block 16 then took 32 s, with all slices and no overrun. Requesting the unlikely result instead gave 103 s, and both together 32 s.
+The other seeds were not run again.
+
+Without the fault, seeds 31 to 35 and 38 had no empty block after the first tasks and no overrun. Their longest epoch took 37 s.
+
+**240 real processes** (seed 41, at `5dc76ab2`, one run; nodes waited for a core 10% of the time). Blocks 8 to 10 were empty. Blocks 11 to 23 merged every update, in 25, 26, 19, 18, 19, 17, 19, 21, 17, 27, 22, 14 and 18 s.
+P5 broke in block 8, at four public nodes that logged up to 110% of the cap. The other promises held. **No mesh of over 240 nodes has run with these changes.**
+
 ## What failed, or was left out
 
 | Option | Result |

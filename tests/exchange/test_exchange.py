@@ -63,7 +63,7 @@ def test_default_plan_absorbs_a_fifth_of_slow_nodes(epoch_count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("epoch_count", "seed", "is_open"), [(10, 1, True), (30, 2, False), (10, 2, True)])
+@pytest.mark.parametrize(("epoch_count", "seed", "is_open"), [(10, 1, True), (30, 2, False), (10, 2, False)])
 def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(request, epoch_count, seed, is_open):
     ratio = measure_slow_node_ratio(epoch_count, seed)
     if is_open:

@@ -55,7 +55,9 @@ def measure_last_epochs(cpu, epoch_count, seed, **mesh_settings):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("first_seconds", "seed", "is_open"), [(0.7, 1, False), (8, 1, False), (0.7, 26, True)])
+@pytest.mark.parametrize(
+    ("first_seconds", "seed", "is_open"), [(0.7, 1, False), (8, 1, False), (0.7, 26, False), (0.7, 36, True)]
+)
 def test_tasks_fill_the_epochs_without_lengthening_them(request, first_seconds, seed, is_open):
     network_seconds, _ = measure_last_epochs(CpuConfig(tokens_per_second=1000, task_seconds=0.1), 15, seed)
     cpu = CpuConfig(tokens_per_second=1000)
