@@ -55,13 +55,22 @@ With longer delays a round can still succeed, since a node may finish any view a
 `python -m loom_mesh.testbed.simulator.campaign bare_quorum` stops all spare nodes of 4 to 16, or all but one. It then draws up to three overlapping faults of up to 300 epochs: one-way outages, partitions,
 delayed datagrams and full disks, with restarts and departures during them. Each of the next four blocks must take under 40 usual epochs. That bound was set before the first run.
 
-CAMPAIGN
+| Build (S) | Seeds | Failed | First block after the last fault: median, worst |
+|---|---|---|---|
+| Release 0.4.0 | 0 to 59 | 7, and the three below. Five of them never resumed within 1,500 s | 9.4 s; over 1,500 s |
+| With these changes and the fix of [the leaver's timeout](bugs/leaver-timeout-halts-run.md) | 1000 to 1199 | 0 | 4.5 s; 80 s |
+
+On real processes, the next block followed the one-way outage after 3 s and the restart after three usual epochs, and the full disk no longer halted the mesh (R, two runs each).
 
 The first runs also failed whenever a node left a registry of four while another was down. Such a registry cannot shrink, and releases its leavers, so no quorum runs. The campaign now starts the absent nodes in that case.
 
 ## A bare quorum
 
-K33
+With 16 nodes, exactly a quorum and one honest public node, the slowest of three epochs exceeded a minute on 2 of 16 seeds of release 0.4.0, with up to 188 s. It now does on 1 of 40, with 72 s (S).
+The longest was [a lagging voter](bugs/lagging-voter-not-served.md). In the remaining one, the honest public node has a third of the planned uplink and is 15 s behind the others, so every certificate waits for its timers.
+
+A mesh of 32 with a crash in every epoch had once halted without a known cause. Such a mesh halted again on all of four seeds, and had lost its quorum: 4 to 13 of its 32 or 34 registered nodes were running (S).
+An eviction takes 18 blocks, so that churn removes more than a third of the registry first.
 
 A late lock still costs a view. In one traced epoch of 51 s, the lock of view 0 and the proposal of view 1 crossed, and the third leader was down. No remedy within the voting rules was found.
 The cause below it is that each node derives its timers from its own samples: among ten equal nodes, view 0 lasted from 6 to 13 s (S). A node that lacks a body now at least [waits for the next leader](bugs/second-leader-overtaken.md).

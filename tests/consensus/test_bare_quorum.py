@@ -36,3 +36,11 @@ def test_epochs_of_a_bare_quorum_with_one_honest_public_node_take_under_a_minute
 @pytest.mark.slow
 def test_epochs_of_such_a_bare_quorum_take_under_a_minute_on_sixteen_seeds():
     assert max(map(measure_slowest_epoch, range(16))) < MAX_EPOCH_SECONDS
+
+
+@pytest.mark.slow
+def test_epochs_take_under_a_minute_although_the_only_honest_public_node_is_slow(request):
+    seconds = measure_slowest_epoch(18)
+    reason = "every certificate needs the slowest voter, whose views differ from those of the others"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert seconds < MAX_EPOCH_SECONDS

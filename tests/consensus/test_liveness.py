@@ -89,17 +89,12 @@ def test_failing_views_with_a_full_size_payload_stay_under_the_traffic_cap(famil
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("family", "seed"), FAILING_VIEW_SEEDS)
-def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, request, family, seed):
+def test_failing_views_with_a_payload_of_12_kb_stay_under_the_traffic_cap(monkeypatch, family, seed):
     """It was the default of release 0.2.0, and `payload_bytes` still allows it."""
     config = SCENARIO_FAMILIES[family](seed)
     run = replace(config.run, mesh=replace(config.run.mesh, payload_bytes=11_911))
     monkeypatch.setitem(SCENARIO_FAMILIES, family, lambda _: replace(config, run=run))
-    violations = run_seed(family, seed).violations
-    if (family, seed) == ("outage", 23):
-        assert all(violation.invariant == "traffic" for violation in violations)
-        reason = "P5: two windows exceed the cap by up to 8%"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert violations == []
+    assert run_seed(family, seed).violations == []
 
 
 @pytest.mark.slow
