@@ -74,6 +74,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Consensus among 4,000 nodes on 15 kbit/s](consensus-at-scale.md) †
 - [Membership when epochs take minutes](long-epoch-membership.md) †
 - [Recovery after outages, and traffic during them](recovery-after-outages.md) †
+- [What an audit alarm means](audit-alarms.md)
+- [Every wait of consensus ends](bounded-waits.md)
 
 ## Exchange and traffic
 
@@ -103,6 +105,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Bounding what others send to one node](bounded-inbound-traffic.md) †
 - [The traffic cap in slow epochs](traffic-cap-in-slow-epochs.md) †
 - [One copy of each certificate, with half the bitmap](push-tree-and-dense-ranges.md) †
+- [Recovery from empty blocks and slow epochs](recovery-from-empty-blocks.md)
+- [Fewer retries, and offers instead of copies](sending-within-the-cap.md)
 
 ## Transport
 
@@ -115,6 +119,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Loss repair and replay protection without a handshake](loss-repair-and-replays.md) †
 - [Fragments that are delayed, not lost](delayed-fragments.md) †
 - [Fewer control bytes in a healthy epoch](short-datagram-tags.md) †
+- [Every wait of the transport and the catch-up](transport-waits.md)
 
 ## Storage and catch-up
 
@@ -145,6 +150,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One scenario format, home routers and a progress verdict](one-scenario-format.md)
 - [The test bed's network and checker](testbed.md) †
 - [A simulator that reaches 10,000 nodes and can fail](simulator-design.md) †
+- [An observer judges its sources by what they deliver](observer-sources.md)
 
 ## Bugs
 

@@ -21,6 +21,10 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A block that nothing could decode](undecodable-block.md)
 - [Views failed in epochs without a task](views-fail-without-tasks.md)
 - [Withheld prepare certificates failed round after round](withheld-certificates.md)
+- [A full disk on the only public node halted the mesh](full-public-node.md)
+- [The third leader omitted a delta that nearly all nodes held](omitted-whole-delta.md)
+- [After a one-way outage, a connected quorum stayed halted](replies-backed-off-by-count.md)
+- [The third leader overtook the second when some nodes lacked a body](second-leader-overtaken.md)
 
 ## Vote log and rollback
 
@@ -40,6 +44,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A skip discarded an intact vote log or nonce](skip-discards-vote-log.md)
 - [A backup from before a migration forked the successor](stale-store-marker.md)
 - [A crash could lose both the vote log and the nonce](vote-log-write-order.md)
+- [A store that was renamed back counted as the original](renamed-store-counted-as-original.md)
+- [A restored node signed twice, although running peers held its signatures](silent-aggregators-hide-rollback.md)
 
 ## Aggregation, broadcast and relays
 
@@ -53,6 +59,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Members behind symmetric NATs could not use a public newcomer](relayed-members.md)
 - [Repeated votes filled the windows of failing epochs](repeated-votes.md)
 - [A node that opened a port could not resume the run](substitute-relays.md)
+- [A restart of the aggregator prolonged a pause](acknowledgement-outlived-restart.md)
 
 ## Traffic cap
 
@@ -70,6 +77,9 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A serving limit starved a node with one server](sole-server-limit.md)
 - [Failing views starved the download that would have ended them](votes-starve-download.md)
 - [Polls for the tip's evidence grew with a pause](witness-polls.md)
+- [New parents kept their credit in a full window](credit-of-new-parents.md)
+- [Deregistered leavers flooded the public nodes with proofs](leavers-flood-public-nodes.md)
+- [A message that the budget refused counted as sent](refused-send-counted-as-sent.md)
 
 ## Transport, paths and addresses
 
@@ -88,6 +98,11 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [With one public node, most NATs counted as symmetric](sole-helper-misclassifies-nats.md)
 - [A Join could take another node's transport key](stolen-transport-key.md)
 - [Members never learned the address of the only public node](unknown-public-address.md)
+- [Transport signatures had a biased nonce](biased-signature-nonce.md)
+- [Founders behind symmetric NATs kept a guessed class](guessed-founder-class.md)
+- [A node kept sending from its old address](stale-source-address.md)
+- [Two suspensions were reported as a second process](suspension-as-duplicate-key.md)
+- [Dual-stack meshes used only the founders' address family](unknown-second-family.md)
 
 ## Exchange and tasks
 
@@ -109,6 +124,10 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Slow nodes can lengthen epochs by over 15%](slow-node-test.md)
 - [A task outlived a pause](status-pause-keeps-training.md)
 - [After a restart of all nodes, the mesh waited for updates that nobody had](waits-for-lost-updates.md)
+- [A large mesh did not recover from a restart](collapse-after-restart.md)
+- [Departures from a trusted mesh started 16 eras in a row](departures-restart-eras.md)
+- [A scheduled parent refused its child at the end of an era](lease-refused-at-era-end.md)
+- [A newcomer runs no task for up to 63 epochs](newcomer-waits-for-offset-window.md)
 
 ## Recency: bases, tips and forks
 
@@ -124,6 +143,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A frozen tip was served as `latest`](stale-latest.md)
 - [A restored peer confirmed an outdated tip](unlogged-witness.md)
 - [A late founder trained on a base four epochs old](weak-first-confirmation.md)
+- [A late certificate halted a bare quorum](late-certificate-lowers-epoch.md)
+- [A restarted quorum outran a node that was cut off](restart-forgets-pace.md)
 
 ## Catch-up
 
@@ -144,6 +165,12 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A restart recomputed the whole chain](restart-recomputes-chain.md)
 - [Newcomers that never caught up](starved-downloads.md)
 - [A node that could not apply one block never got past it](stuck-tip.md)
+- [On saturated uplinks, a suspended member never caught up](catch-up-behind-gossip.md)
+- [A bare quorum waited for a lagging voter that no peer would serve](lagging-voter-not-served.md)
+- [A mirror's manifest ended the node at every start](mirror-manifest-recursion.md)
+- [Offers and refusals kept a holder's uplink full](offer-loop.md)
+- [A slow mirror blocked a newcomer's snapshot from its peers](slow-mirror-blocks-peers.md)
+- [A download could exclude its only running source for good](source-excluded-for-good.md)
 
 ## History, repair and handover
 
@@ -169,6 +196,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Restoring the members one at a time lost old epochs](sequential-restores.md)
 - [Requests for old weights could starve the replay of a delta](starved-delta-replay.md)
 - [A restarted public node left without a handover](untested-leaver.md)
+- [A leaver of a finished run dropped silent holders for ever](handover-drops-silent-holder.md)
+- [Pruning deleted shared slices, and trusted replicas that had lost their stores](pruning-on-stale-proofs.md)
 
 ## Membership and admission
 
@@ -187,6 +216,9 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [One signal aborted a scheduled departure](signal-aborts-scheduled-departure.md)
 - [One ticket replaced another](ticket-overwritten.md)
 - [The owner of an unused ticket was sent in a circle](unused-ticket-advice.md)
+- [A ban lost its node and its reason when the account expired](ban-lost-its-reason.md)
+- [A leaver that the quorum needed exited after a short outage](leaver-timeout-halts-run.md)
+- [`loom invite` issued lines that could not work](unusable-invitations.md)
 
 ## Credit
 
@@ -208,6 +240,9 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Nodes disagreed on the credit of a retired run](retired-run-late-proofs.md)
 - [A leaver of three nodes forfeited its last credit](small-mesh-leaver-credit.md)
 - [A node that an upgrade deregistered lost its open credit](upgrade-drops-open-credit.md)
+- [Credit and evidence expired in full bodies, and joins waited behind receipts](credit-expires-in-full-bodies.md)
+- [A node that loses its store loses its unproved credit](lost-store-loses-credit.md)
+- [A stopped node could not prove a task that its block omitted](omitted-task-lacks-proof.md)
 
 ## Audits
 
@@ -220,6 +255,11 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Audits stopped once nodes pruned](pruning-stops-audits.md)
 - [A stopped node stayed an auditor in a registry of four](stopped-auditor.md)
 - [Unreadable data stopped an auditor for good](unreadable-data-stops-audits.md)
+- [Honest mergers that could not serve their inputs raised an alarm](honest-mergers-raise-alarm.md)
+- [A merger signed before its inputs were on disk](merge-signed-before-sync.md)
+- [Slow or absent auditors raised a permanent alarm](slow-auditor-raises-alarm.md)
+- [An upgrade skipped the audits of its last blocks](upgrade-skips-audits.md)
+- [Leaders that withheld their blocks lowered the rate of audits](withheld-blocks-lower-audit-rate.md)
 
 ## Steering and upgrades
 
@@ -239,6 +279,20 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`steer show` ignored a trusted checkpoint](steer-show-trusted-checkpoint.md)
 - [Changes were reported as done](steering-without-effect.md)
 - [The upgrade banned an honest node of 0.2.0](upgrade-bans-outdated-node.md)
+- [A removed node blocked the upgrade of a mesh of four](banned-node-blocked-upgrade.md)
+- [An offline node could not verify an upgrade](bare-quorum-hid-upgrade.md)
+- [An extended run trained at a rate near zero](extended-run-stays-cooled-down.md)
+- [Options of the first start ended a node at the upgrade](first-start-options-ended-node.md)
+- [The only public node missed the last block of an upgrade](only-public-node-missed-last-block.md)
+- [The new release refused to stage itself](release-could-not-stage-itself.md)
+- [A restored public node told offline nodes nothing of an upgrade](restored-node-served-no-upgrade.md)
+- [A second adoption deleted the weights that it had just obtained](second-adoption-deleted-its-weights.md)
+- [A steered task duration was silently limited](steered-task-duration-is-capped.md)
+- [`loom steer submit` waited for an observer](steering-through-observer.md)
+- [An upgrade changed the ports of public volunteers](upgrade-changed-ports.md)
+- [An upgrade silently dropped a scheduled adoption](upgrade-dropped-adoption.md)
+- [An upgrade dropped a raised audit alarm](upgrade-dropped-audit-alarm.md)
+- [A full disk ended a node at the upgrade](upgrade-exited-on-full-disk.md)
 
 ## Migration
 
@@ -268,6 +322,13 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A successor ignored a linked store](successor-linked-store.md)
 - [A successor's founders never got its weights](successor-weights-on-a-volunteer.md)
 - [A survivor that was catching up could not migrate](survivor-behind-its-ledger.md)
+- [`loom migrate` refused a diverged run of 0.1.0](diverged-run-could-not-migrate.md)
+- [A few founders activated an inherited upgrade](few-founders-inherited-upgrade.md)
+- [An invitation of an earlier run lost its peers](invitation-lost-peers-in-successor.md)
+- [A migrated run looked like a blocked port](migrated-run-looked-like-blocked-port.md)
+- [`loom migrate --config` ignored `min_task_seconds`](migration-ignored-minimum-task-duration.md)
+- [`loom migrate --config` tuned the settings for the founders alone](migration-tuned-for-founders.md)
+- [The founders could not follow a successor that was created again](recreated-successor-locked-out-founders.md)
 
 ## Verification, export and clients
 
@@ -297,6 +358,31 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Epoch 0 of a successor ignored the trusted checkpoint](trusted-checkpoint-at-epoch-zero.md)
 - [Unavailable data was reported as an invalid chain](unavailable-reported-as-invalid.md)
 - [Clients waited silently for an hour](unobtainable-epoch.md)
+- [A client answered with a cached epoch after its node's migration](client-after-migration.md)
+- [Threads that shared a client called an honest node invalid](client-shared-by-threads.md)
+- [A second download appended to verified weights](concurrent-weight-downloads.md)
+- [An oversized integer in a source's genesis ended its clients](genesis-integer-overflow.md)
+- [The HTTP server lacked two required forms](http-continue-and-absolute-form.md)
+- [An outdated directory warned only after 30 minutes](idle-directory-warned-late.md)
+- [Commands called an intact directory corrupt](intact-directory-called-corrupt.md)
+- [An observer served an old tip as `latest` after a system suspension](observer-after-suspension.md)
+- [An observer served a chain that its trusted checkpoint contradicted](observer-ignores-trusted-checkpoint.md)
+- [An observer kept a slow source, and fell behind without an alert](observer-keeps-slow-source.md)
+- [One lost delta or state stopped an observer](observer-lost-delta.md)
+- [An observer that was stopped during the lowest loss missed a divergence](observer-misses-divergence.md)
+- [An observer of a finished run served too little credit](observer-omits-late-credit.md)
+- [One source kept an observer in phase `syncing`](observer-single-confirmation.md)
+- [One slow status froze an observer](observer-slow-status.md)
+- [An observer with three honest sources never got the weights](observer-sources-time-out-in-turn.md)
+- [An observer's stall came too early or too late](observer-stall-threshold.md)
+- [An observer's first start waited an hour for one source](observer-start-waits-for-source.md)
+- [Two observers kept each other's old tip current](observers-confirm-each-other.md)
+- [A model that `fetch_model` offloaded to the disk could not run](offloaded-model-file.md)
+- [Requests for old weights got no response for minutes](old-weights-without-response.md)
+- [A proxy's rate limit stopped commands and observers](proxy-rate-limit-stops-clients.md)
+- [`loom publish` deleted a directory that it had not created](publish-deletes-user-directory.md)
+- [`loom publish` published the retired run after a migration](publish-retired-run.md)
+- [`loom replay` accepted a block that the trusted checkpoint excluded](replay-outside-trusted-checkpoint.md)
 
 ## Training data and mirrors
 
@@ -325,6 +411,15 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Steering to new data failed if the original had moved or needed a password](steering-needs-original-data.md)
 - [A stored `--training-data` hid the run's own data](stored-data-location.md)
 - [A mirror outage was reported as a lack of memory](worker-start-error.md)
+- [`loom eval` scored the JSON syntax of piped records](eval-scored-piped-json.md)
+- [`loom data prepare corpus/*/*.jsonl` trained on the test split](globbed-split-trained.md)
+- [`loom data import-model` ignored added tokens](import-ignored-added-tokens.md)
+- [Mirrors failed behind ordinary servers and CDNs](mirror-behind-ordinary-servers.md)
+- [`loom data prepare` needed 1 kB for each source file](prepare-memory-per-file.md)
+- [`loom data prepare` changed line endings and skipped zeroed gzip members silently](prepare-silent-changes.md)
+- [Requests reached a data mirror during its `Retry-After`](retry-after-per-store.md)
+- [A slow data mirror delayed a node's initial weights](slow-mirror-blocks-initial-weights.md)
+- [The query of a URL was logged, and not sent](url-query-logged.md)
 
 ## Status, monitor and dashboard
 
@@ -356,6 +451,12 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The status did not name a missing public node](status-without-public-node.md)
 - [A node without weights reported no stall](stuck-download-is-no-stall.md)
 - [`loom watch` made TensorBoard drop its earlier points](tensorboard-drops-points.md)
+- [The dashboard cancelled downloads and showed outdated or unclear text](dashboard-downloads-and-wording.md)
+- [A halted mesh advised no action](halt-without-remedy.md)
+- [`loom node` repeated a line about missing credit](repeated-credit-line.md)
+- [The status gave two wrong reasons for missing credit](status-denies-merged-update.md)
+- [The count of merged tokens was too high](token-count-includes-shared-batches.md)
+- [`loom watch` ended without the loss of the final weights](watch-omitted-final-loss.md)
 
 ## Set-up, service and files
 
@@ -388,6 +489,12 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom doctor` passed an unwritable store, and named a wrong protocol version](unwritable-store-passes-doctor.md)
 - [`loom plan` printed an impossible task, memory need and join time](impossible-forecasts.md)
 - [A data directory accepted UTF-16 files](utf-16-directory.md)
+- [A later start forgot the advertised host name](advertised-name-not-stored.md)
+- [`loom plan`, `loom trial` and `loom doctor` assumed different speeds](forecasts-used-three-speeds.md)
+- [Labels missed a linked file, and were altered in redirected CSV](labels-lost-in-links-and-redirections.md)
+- [A signal during the start was lost](signal-lost-in-callback.md)
+- [The sign-up page erased unseen lines, duplicated requests and mixed runs](signup-lost-requests-and-lines.md)
+- [A name that did not resolve yet stopped a member](unresolved-name-stopped-member.md)
 
 ## Test bed
 
