@@ -329,6 +329,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom migrate --config` ignored `min_task_seconds`](migration-ignored-minimum-task-duration.md)
 - [`loom migrate --config` tuned the settings for the founders alone](migration-tuned-for-founders.md)
 - [The founders could not follow a successor that was created again](recreated-successor-locked-out-founders.md)
+- [A piped config of a migration kept the old data](migration-read-config-twice.md)
 
 ## Verification, export and clients
 

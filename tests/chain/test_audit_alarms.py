@@ -162,13 +162,19 @@ def test_crash_of_the_only_merger_just_before_the_jury_causes_only_a_notice(star
 
 def test_merger_that_reports_its_own_fault_causes_only_a_notice(start_case):
     chain = start_case(is_merge, **GROUPS_OF_ONE)
-    case = advance_to_next_draw(chain)
-    report = create_report(chain, case.members[0], MissingInputs.MERGER_FAULT)
+    report = create_report(chain, get_case(chain).members[0], MissingInputs.MERGER_FAULT)
     assert not chain.is_accepted(report)
+    case = advance_to_next_draw(chain)
     report_until_it_counts(chain, case.auditors[0])
     assert not chain.is_accepted(create_report(chain, case.auditors[0], MissingInputs.MERGER_FAULT))
     chain.append_block(report)
     assert not chain.is_accepted(report) and report_until_the_end(chain) == (0, 1)
+
+
+def test_restored_merger_reports_its_fault_before_the_jurors_do(start_case):
+    chain = start_case(is_merge, **GROUPS_OF_ONE)
+    chain.append_block(create_report(chain, advance_to_next_draw(chain).members[0], MissingInputs.MERGER_FAULT))
+    assert report_until_the_end(chain) == (0, 1)
 
 
 @pytest.mark.parametrize(("threshold_multiple", "expected"), [(1, (1, 0)), (3, (0, 1))])

@@ -123,6 +123,16 @@ def test_other_pipeline_depth_keeps_the_weights(create_stored_chain, run_loom, o
     np.testing.assert_equal(read_first_weights(chain.directory), dict(chain.learner.get_weights(chain.tip.checkpoint)))
 
 
+@pytest.mark.skipif(not Path("/dev/fd").is_dir(), reason="pipes have no paths")
+def test_config_from_a_pipe_replaces_the_data(stored_chain, run_loom):
+    reader, writer = os.pipe()
+    os.write(writer, Path("run.toml").read_bytes() + b"\n[data]\nseed = 77\n")
+    os.close(writer)
+    result = migrate_chain(run_loom, stored_chain, f"--config /dev/fd/{reader}")
+    os.close(reader)
+    assert read_genesis(stored_chain.directory).config.data.seed == 77, result.stderr
+
+
 def test_final_epoch_of_a_config_includes_the_trained_epochs(stored_chain, run_loom):
     Path("run.toml").write_text(Path("run.toml").read_text() + "final_epoch = 5")
     assert "includes the 6 epochs" in migrate_chain(run_loom, stored_chain, "--config run.toml").stderr

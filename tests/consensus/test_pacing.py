@@ -21,7 +21,8 @@ def test_voter_waits_for_its_own_estimate_only_while_the_chain_has_no_pace(own_s
 
 
 @pytest.mark.parametrize(
-    ("declared_seconds", "expected_seconds"), [((), 3), ((150,) * 7, 150), ((200,) * 3 + (100,) * 4, 200)]
+    ("declared_seconds", "expected_seconds"),
+    [((), 3), ((150,) * 7, 150), ((200,) * 3 + (100,) * 4, 200), ((9, 9, 86_400, 9), 9), ((86_400,), 1800)],
 )
 def test_new_process_waits_as_if_it_had_just_voted_for_the_latest_blocks(declared_seconds, expected_seconds):
     state = SimpleNamespace(epoch=9, pace_declarations=tuple(1000 * seconds for seconds in declared_seconds))

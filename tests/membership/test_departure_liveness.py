@@ -116,6 +116,24 @@ def test_paused_mesh_stops_once_its_nodes_report_that_they_leave():
     assert simulation.run_until(lambda: not any(host.is_running for host in simulation.hosts), 300)
 
 
+def test_founders_of_a_run_without_a_block_can_stop():
+    simulation = Simulation(create_small_config(node_count=5))
+    for host in simulation.hosts[:2]:
+        simulation.stop_process(host)
+    simulation.advance_time(60)
+    for host in simulation.hosts[2:]:
+        simulation.request_leave(host)
+    assert simulation.run_until(lambda: not any(host.is_running for host in simulation.hosts), 600)
+
+
+def test_leaver_with_a_full_disk_exits_although_its_tip_registers_it():
+    simulation = start_mesh(5)
+    (host := simulation.hosts[0]).disk.is_full = True
+    run_epochs(simulation, 4)
+    simulation.request_leave(host)
+    assert simulation.run_until(lambda: not host.is_running, 300)
+
+
 def test_leaver_that_restarts_in_a_paused_mesh_counts_as_staying():
     simulation = start_mesh(6)
     for host in simulation.hosts[:2]:

@@ -113,7 +113,8 @@ class MergeAuditor:
         # So many jurors include an honest one, which requests only the inputs that the block names.
         has_inputs = len(self._requesters.get(case.epoch, set()).intersection(case.drawn_nodes)) >= case.threshold
         is_unserved = audit and audit.unserved_block_count >= MIN_UNSERVED_BLOCK_COUNT
-        if is_fault_report_due(case, node_id) and (has_inputs or case.epoch < (self._first_retained_epoch or 0)):
+        has_fault = (has_inputs and case.is_unserved) or case.epoch < (self._first_retained_epoch or 0)
+        if has_fault and is_fault_report_due(case, node_id):
             reason = MissingInputs.MERGER_FAULT
         elif is_unserved and is_unserved_report_due(case, node_id, local.state.epoch):
             reason = MissingInputs.UNSERVED

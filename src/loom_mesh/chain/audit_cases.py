@@ -51,8 +51,11 @@ def _is_withheld(case: AuditCase) -> bool:
 
 
 def is_fault_report_due(case: AuditCase, node_id: int) -> bool:
-    """Return whether a fault of the merger `node_id` could explain the missing inputs."""
-    return _is_withheld(case) and node_id in case.present_mergers
+    """Return whether a fault of the merger `node_id` could explain missing inputs.
+
+    It need not wait for the jurors' reports, since a crash just before those would not show on the chain in time.
+    """
+    return case.is_jury and _has_present_signers(case) and node_id in case.present_mergers
 
 
 def is_unserved_report_due(case: AuditCase, node_id: int, epoch: int) -> bool:

@@ -23,7 +23,11 @@ def get_pace_seconds(state: ChainState) -> float:
 
 def get_max_recent_pace_seconds(state: ChainState) -> float:
     """Return an upper bound for the pace of `state` and of its two predecessors, which share five declarations."""
-    return max(sorted(state.pace_declarations)[: DECLARATION_COUNT - 1], default=0) / 1000
+    declarations = state.pace_declarations
+    if len(declarations) == DECLARATION_COUNT:
+        return sorted(declarations)[-2] / 1000
+    counts = range(1, len(declarations) + 1)[-3:]
+    return max((statistics.median_low(declarations[:count]) for count in counts), default=0) / 1000
 
 
 def _has_task_grown(state: ChainState) -> bool:

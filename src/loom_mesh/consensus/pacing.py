@@ -5,7 +5,7 @@ from collections import deque
 
 from loom_mesh.chain.pace import get_max_recent_pace_seconds, get_pace_seconds
 from loom_mesh.overlay.local_state import LocalState
-from loom_mesh.overlay.timing import MIN_EPOCH_SHARE
+from loom_mesh.overlay.timing import MAX_ADOPTED_SECONDS, MIN_EPOCH_SHARE
 
 PACED_EPOCH_COUNT = 3  # Every longer span consists of spans of two and three epochs.
 PACE_VALIDITY_EPOCHS = 4  # A node applies the pace of its tip to this many later epochs.
@@ -28,8 +28,8 @@ class CommitPacer:
 
     def _get_pace_seconds(self, local: LocalState) -> float:
         """A new process has measured no epoch, and its prior can be far below the length of a task."""
-        timing = local.timing
-        return min(max(self._paces), MAX_PACE_EPOCHS * timing.epoch_seconds if timing.is_measured else math.inf)
+        min_limit_seconds = 0 if local.timing.is_measured else MAX_ADOPTED_SECONDS
+        return min(max(self._paces), max(min_limit_seconds, MAX_PACE_EPOCHS * local.timing.epoch_seconds))
 
     def record_finalization(self, epoch: int, time: float) -> None:
         """This node may have held a lock in `epoch`, which was finalized by `time`. Only the first call counts."""

@@ -45,9 +45,11 @@ class Leaver:
         local: LocalState,
         has_open_credit: Callable[[], bool],
         send_departure: Callable[[Iterable[int], Departure], None],
+        can_vote: Callable[[], bool],
     ) -> None:
+        """`can_vote` is false if the tip is frozen by this node's own fault, so that its registry proves nothing."""
         self._outbox, self._local, self._timers = outbox, local, Timers(outbox)
-        self._has_open_credit, self._send_departure = has_open_credit, send_departure
+        self._has_open_credit, self._send_departure, self._can_vote = has_open_credit, send_departure, can_vote
         self.is_leaving = self.has_left = False
         self.is_released = False  # The registry no longer needs this node.
         self._join_expiry_epoch = -1  # Up to this epoch, an operation that this node has sent can still register it.
@@ -96,7 +98,7 @@ class Leaver:
         if not (
             self._local.state.missed_heartbeats or set(self._local.state.registry) & self._local.state.banned.keys()
         ):
-            return "most nodes have just left, so the chain defers further departures"
+            return "the chain defers it, since most nodes have just left or members reach no other public node"
         return "the quorum needs its vote until the absent nodes have returned or are evicted"
 
     def _predict_departure(self) -> DepartureResult:
@@ -118,7 +120,9 @@ class Leaver:
 
     def _must_stay(self) -> bool:
         local, state = self._local, self._local.state
-        if self.is_released or local.node_id not in state.registry or not self._can_shrink():
+        if self.is_released or local.node_id not in state.registry or not (self._can_shrink() and self._can_vote()):
+            return False
+        if not state.epoch:  # Without an epoch to hand over, it would never learn that the others leave too.
             return False
         # A leaver that restarts cancels its departure with a Presence.
         leavers = (node for node, epoch in self._leaver_epochs.items() if state.accounts[node].presence_epoch < epoch)

@@ -85,7 +85,7 @@ class Services:
         self.consensus = ConsensusService(
             outbox, local, transport.list_contacts, transport.get_silent_seconds, self._find_certificate
         )
-        self.membership = Membership(outbox, local, self.consensus.broadcast, applicant, membership_log)
+        self.membership = Membership(outbox, local, self.consensus.broadcast, applicant, membership_log, self._can_vote)
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)
         request_delta = functools.partial(self.sync.history.request_epoch, needs_delta=True)
@@ -143,6 +143,10 @@ class Services:
 
     def _write_values(self, effect: WriteValues) -> None:
         self.writer.write_values(effect.values, effect.blobs, effect.on_synced)
+
+    def _can_vote(self) -> bool:
+        state = self.ledger.state
+        return not self.writer.is_failing and state.find_node_id(self.local.key.transport_key) in state.registry
 
     def _handle_storage_error(self, effect: StorageFailed) -> None:
         self.reporter.record_storage_error(effect.error)

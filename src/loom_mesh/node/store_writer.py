@@ -25,6 +25,7 @@ class StoreWriter:
         self._environment, self._on_error = environment, on_error
         self._syncing: _Batch | None = None
         self._queued: _Batch | None = None
+        self.is_failing = False  # The latest attempt has failed.
 
     def write_values(
         self, values: Mapping[str, object], blobs: Iterable[bytes] = (), on_synced: Callable[[], object] | None = None
@@ -61,6 +62,7 @@ class StoreWriter:
         self._environment.jobs.submit_job(JobQueue.STORAGE, write_batch, lambda error: self._end_batch(batch, error))
 
     def _end_batch(self, batch: _Batch, error: StorageError | None) -> None:
+        self.is_failing = error is not None
         if error:
             self._on_error(error)
             self._environment.clock.call_later(RETRY_INTERVAL_SECONDS, lambda: self._submit_batch(batch))

@@ -14,7 +14,7 @@ from loom_mesh.chain.planner import check_window_fits
 from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.node_files import get_member_path, read_known_peers
 from loom_mesh.cli.run_checks import check_distinct_addresses, check_same_tokenizer, pin_usable_data
-from loom_mesh.cli.run_file import read_run_config
+from loom_mesh.cli.run_file import convert_run_file
 from loom_mesh.learning.data.dataset import DataLocations
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.successor import derive_successor, has_same_content, replace_config, update_addresses
@@ -77,7 +77,7 @@ def find_inherited_loss(source: DataDirectory, inheritance: Inheritance, config:
 
 
 def _read_config(path: Path, old: RunConfig, member_count: int, data_location: DataLocations) -> RunConfig:
-    config, document = read_run_config(path, member_count=member_count), parse_toml(path)
+    config = convert_run_file(document := parse_toml(path), path, member_count=member_count).config
     if config.model != old.model:
         raise ValueError(f"{path} has {config.model}, but the weights have {old.model}")
     data = pin_usable_data(config.data, config.model) if "data" in document else old.data
