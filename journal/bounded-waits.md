@@ -59,6 +59,7 @@ delayed datagrams and full disks, with restarts and departures during them. Each
 |---|---|---|---|
 | Release 0.4.0 | 0 to 59 | 7, and the three below. Five of them never resumed within 1,500 s | 9.4 s; over 1,500 s |
 | With these changes and the fix of [the leaver's timeout](bugs/leaver-timeout-halts-run.md) | 1000 to 1199 | 0 | 4.5 s; 80 s |
+| Also with the later changes of the exchange and of failed rounds | 2000 to 2119 | 0 | About 4 s; 68 s |
 
 On real processes, the next block followed the one-way outage after 3 s and the restart after three usual epochs, and the full disk no longer halted the mesh (R, two runs each).
 
