@@ -260,6 +260,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Slow or absent auditors raised a permanent alarm](slow-auditor-raises-alarm.md)
 - [An upgrade skipped the audits of its last blocks](upgrade-skips-audits.md)
 - [Leaders that withheld their blocks lowered the rate of audits](withheld-blocks-lower-audit-rate.md)
+- [A restored merger that later crashed raised a false alarm](late-fault-report-raises-alarm.md)
 
 ## Steering and upgrades
 

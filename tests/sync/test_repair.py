@@ -231,7 +231,11 @@ def test_history_is_copied_from_the_last_node_of_a_finished_or_halted_run(is_fin
     assert simulation.run_until(lambda: "entry/20" in copy.disk.records)
     assert copy.process.core.get_status().lacks_history
     simulation.request_leave(simulation.hosts[0])
-    assert simulation.run_until(lambda: not simulation.hosts[0].is_running, 6000)
+    if is_finished:
+        assert simulation.run_until(lambda: not simulation.hosts[0].is_running, 6000)
+    else:  # The halted run may need its vote, so after the handover it waits for a second signal.
+        assert simulation.run_until(last_node.membership._leaver.explain_departure_wait, 6000)
+        assert simulation.hosts[0].is_running
     assert all(has_delta(simulation, copy, epoch) for epoch in range(1, 61))
 
 
