@@ -63,6 +63,19 @@ The other seeds were not run again.
 
 Without the fault, seeds 31 to 35 and 38 had no empty block after the first tasks and no overrun. Their longest epoch took 37 s.
 
+Eight further seeds ran with that fix, at `b1e4ffe1`. Every block from 11 on had a delta. **Seeds 42 and 49 miss the aim of three usual epochs, 57 s,** and seed 43 merged only 17 of 20 groups. These were not traced.
+
+| Seed | Blocks 11 and later; the last two runs were stopped early | Overruns |
+|---|---|---|
+| 42 | 41, 37, 49, 50, 63, 40, 38, 33 | 7 |
+| 43 | 51, 52, 44, 37, 41, 27, 34, 25 | 2 |
+| 44 | 42, 42, 35, 34, 31, 27, 19, 22 | 3 |
+| 45 | 34, 31, 28, 25, 21, 19, 18, 24 | 2 |
+| 46 | 36, 37, 34, 31, 30, 21, 25, 18 | 0 |
+| 47 | 36, 25, 24, 24, 19, 15, 18, 15 | 2 |
+| 48 | 31, 37, 43, 20, 33, 18, 45 | 8 |
+| 49 | 44, 60, 45, 55, 56 | 4 |
+
 **240 real processes** (seed 41, at `5dc76ab2`, one run; nodes waited for a core 10% of the time). Blocks 8 to 10 were empty. Blocks 11 to 23 merged every update, in 25, 26, 19, 18, 19, 17, 19, 21, 17, 27, 22, 14 and 18 s.
 P5 broke in block 8, at four public nodes that logged up to 110% of the cap. The other promises held. **No mesh of over 240 nodes has run with these changes.**
 
