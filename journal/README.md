@@ -19,6 +19,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Results of the first design](first-results.md) †
 - [Baselines](baselines.md) †
 - [The baseline commit](baseline.md) †
+- [Independent checks of the fixes for protocol 4](checks-of-protocol-4.md)
 
 ## Learning
 

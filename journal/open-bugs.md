@@ -7,39 +7,44 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py` | [Is impossible](bugs/disk-snapshots.md) |
 | A memory snapshot whose clock stands still votes twice | `consensus/test_rollback_check.py` | [Has no signal](bugs/memory-snapshots.md) |
 | Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` | [Needs the brief's bound](bugs/departure-rate.md) |
-| Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) up to 1,000 nodes |
-| A leaver has no path to the remaining node | `sync/test_handover.py` | [Has no channel](bugs/handover-without-voters.md) |
+| Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) |
+| A leaver has no path to the remaining node | `sync/test_handover.py` | [Is partial](bugs/handover-without-voters.md): it waits for a bounded time |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
-| Credit expires if bodies stay full and many proofs compete | `membership/test_expiring_operations.py` | [Is partial](late-receipts.md): the rest needs a rule of the chain |
+| A lost store loses unproved credit | `membership/test_late_credit.py` | [Failed once](bugs/lost-store-loses-credit.md); depositing proofs with a neighbor is left |
+| An omitted task whose period gets no receipt has no proof | `chain/test_result_proofs.py` | [Is partial](bugs/omitted-task-lacks-proof.md) |
+| Withheld inputs of a group that leaves cause only a notice | `chain/test_audit_alarms.py` | [Was not tried](audit-alarms.md): fetch them from the producing groups |
+| An observer serves no predecessor | `cli/test_observe.py` | Was not tried |
+| A restart discards the reasons for missing credit | `node/test_status_reporter.py` | Was not tried |
 | A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Is partial](merge-audits.md): forgers no longer know that leader. The rest needs a threshold beacon |
-| A stolen secret decrypts address lookups | `network/test_neighbors.py` | [Costs up to 2.6 kB per epoch, to hide private addresses](key-exchange.md#lookups-keep-the-static-keys) |
+| A stolen secret decrypts address lookups | `network/test_neighbors.py` | [Kept the cap in simulations, but broke two tests](key-exchange.md#lookups-keep-the-static-keys) |
 | Denial of service by members | `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
-| Quick churn; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
+| Quick churn; a departure during two crashes; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
-| Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Failed twice](default-block.md) |
-| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remain. Seeds 1 (1.16 against 1.15) and 2 are marked |
-| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remain |
+| Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 1 of 40 seeds remains |
+| A late lock costs a third view | `consensus/test_refused_messages.py` | [Is open](failed-views.md) |
+| A newcomer from a snapshot runs no task for up to 63 epochs | `node/test_private_state.py` | [Is open](bugs/newcomer-waits-for-offset-window.md) |
+| Proofs after a migration of 4,000 members take 250 epochs | `chain/test_successor.py` | [Was not tried](bugs/migration-open-credit.md) |
+| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remained under protocol 3 |
+| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remained under protocol 3 |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
 | Credit takes over 39 epochs | `membership/test_late_members.py` | [Is open](late-receipts.md) |
 | The end of a run waits for one audit's replay | `chain/test_final_audits.py` | [Failed](end-of-run.md) |
 | A leader's failed outline keeps joins, receipts and proofs out of two blocks | `membership/test_failed_outline.py` | [Risks a collapse](long-epochs-and-the-cap.md) |
-| A late group of a direct exchange can fail a view | `exchange/test_overlap.py` | [Failed](bugs/split-late-group.md) |
 | A smaller payload can load the mergers more | `chain/test_planner.py` | [Was not tried](merge-latency.md#the-payload) |
-| The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md). Three failed rounds behind NAT exceed it on nine of ten seeds |
-| The cap with a payload of 12 kB after an outage | `consensus/test_liveness.py` | Was not traced. Two windows have up to 108% since `b36468f7` |
-| The cap at a lagging merger with new parents | `network/test_flow_control.py` | [Is open](long-epochs-and-the-cap.md) |
-| Duplicate copies of a proposal with an inline body | `consensus/test_traffic_cap.py` | [Is open](long-epochs-and-the-cap.md#copies-of-an-inline-proposal). Two changes were simulated, and neither bounds the window |
+| The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is partial](sending-within-the-cap.md). Three failed rounds behind NAT exceed it on five of eight seeds |
+| The cap at a full node whose new parents have no path | `network/test_flow_control.py` | [Is partial](bugs/credit-of-new-parents.md) |
 
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 
 No test is large enough for these faults of [real runs](real-speedup.md#the-releases-runs): overruns after a partition or the crash of a tenth, and joins that take 7 to 20 minutes or more.
-A false mismatch in a pair of auditors draws a jury, which churn can leave undecided until it raises a false alarm. That is [calculated](end-of-run.md), and has no test either.
+These have no test either: overruns [in the window of a restart](recovery-from-empty-blocks.md), newcomers' downloads beyond the daily limit, a small mesh's wait for the old ledger, and the dip of late credit after an upgrade.
+[The checks of protocol 4](checks-of-protocol-4.md) list further leads.
 
 ## Not measured
 
-- A migration of more than eight processes, and an upgrade of more than seven, or under systemd, Docker or Windows.
+- A migration of more than eight processes, and an upgrade of more than 42, or under systemd, Docker or Windows.
 - The cost of one more sync per task on a slow disk.
 - [Replacing every node](bugs/replacing-every-node.md) three times in a mesh of 100, and the handover of 100 founders with a large state, which
   exceeded its script's 300 s.
@@ -57,7 +62,6 @@ A false mismatch in a pair of auditors draws a jury, which churn can leave undec
 ## Leads
 
 - Four of 106 [campaign seeds](release-scenarios.md) with long tasks exceed the cap or merge under 90%. Two [short runs of 512 nodes](against-0.3.0.md) exceeded the cap, with epochs of up to 243 s. None was traced or has a test.
-- The [last records](independent-checks.md) show no fork or lost epoch. The status calls a late task not run until the next block, and `loom migrate` refuses a diverged run of 0.1.0.
 - An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
   had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
 - In 130 simulated nodes with a crash in every epoch, one running node with a slow uplink lacked the credit for 4 of 9,023 tasks after 25 epochs. They were still open, and its proof was under way.
@@ -73,7 +77,6 @@ A false mismatch in a pair of auditors draws a jury, which churn can leave undec
 - `test_old_epochs.py` (three founders) and `test_any_share_of_the_nodes_leaves_at_once` depend on their draws: the latter exceeded the cap on one of six further runs.
 - Three more tests [pass by their draws](seeded-test-margins.md). With 32 waiting joiners, one node received up to 34 `Join`s in an epoch, where the test allows 24.
 - While no honest source delivers, a hostile one can delay a download's requests by eight timeouts each.
-- With groups of one node and 30% churn an hour, 0.8% of the sampled merges raise a false alarm ([calculated](merge-audits.md)).
 - When 192 nodes declared readiness at once, a view failed.
 - Campaign seeds `staggered` 0, `home` 2, `outage` 9100 and `mixed` 103 exceeded the cap, with 83 to 94 kB, on builds before the last. None was traced.
 - `test_download_of_blocks_is_no_stall` failed once, [probably in a true stall](bugs/misleading-commands.md), and on none of 32 seeds afterwards.
@@ -84,24 +87,18 @@ A false mismatch in a pair of auditors draws a jury, which churn can leave undec
 - A record of 98,026 client requests of protocol 2, at ac66c1e, could observe 111 of 117 promises. Its checker flagged ten:
   - Seven are in the table above: the fork of disk snapshots, deltas after restores that ignored `History`, late credit, and two of four stopping.
   - One node of five did not serve two of 16 sampled checkpoints of a twice migrated run in time. No answer was wrong.
-  - Four nodes sent two mirrors 67 requests during `Retry-After`, where the checker allows 64. This was not traced.
   - Two probes failed in their own code, one because `loom watch` now writes subdirectories. Several runs of `loom verify URL` timed out on the loaded machine.
 - The cap limits a handover in bytes per epoch: seven founders need about 250 epochs to hand 900 to three newcomers (extrapolated).
 - Members behind symmetric NATs needed up to 190 epochs to join `benchmark-16.toml`.
-- `loom verify URL` takes minutes on saturated cores, and so does `loom invite` without a trusted checkpoint at a newcomer's URL. There,
-  a request for old weights can wait for over 60 s without status 429.
+- `loom verify URL` takes minutes on saturated cores, and so does `loom invite` without a trusted checkpoint at a newcomer's URL.
 - A member that awaits its history does not declare that on the chain.
-- Auditors of runs do not fetch entries or bases that they lack. This was not measured under churn.
-- `test_leases_cover_every_scheduled_part_across_eras[3]` failed under another run id, and a catch-up once stood still for eleven epochs in
-  `test_node_without_deltas_for_twelve_epochs...`. Neither was traced.
+- A catch-up once stood still for eleven epochs in `test_node_without_deltas_for_twelve_epochs...`. That was not traced.
 - The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.
-- A node with an invitation from before a migration cannot tell that from a blocked port. Its status names both causes.
 - Earlier pauses of a run of 0.2.0 count as trained epochs in its successor.
 - A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
 - Expired accounts, archived tasks and relays' reply paths grow with each key. So does [open credit](late-receipts.md#what-remains), by about 0.45 MB in 830 blocks of 4,000 nodes (calculated).
-- A directory that is behind answers as of its last stored epoch, which it names. It warns only once its store is unchanged for 30 minutes.
-- `loom node` can repeat a line about missing credit.
+- A directory that is behind answers as of its last stored epoch, which it names. It [asks no peer](bugs/idle-directory-warned-late.md).
 - The HTTP API has no authentication or TLS, as documented.
 
 ## Tests that a second reader found weaker

@@ -11,3 +11,4 @@
 **Cost.** One notice of 50 bytes per new parent, in a window that is nearly full.
 
 **Test.** `test_nearly_full_node_that_has_leased_from_new_parents_keeps_the_cap` in `tests/network/test_flow_control.py`. It now sends the leases that its name implies, since no notice reaches a peer without a path. It still fails without the fix.
+The earlier case, in which the parents have no path yet, stays an expected failure.

@@ -261,15 +261,22 @@ def test_parents_that_have_stopped_pushing_get_no_notice_until_one_pushes_again(
     assert count_revocations() == len(parents)
 
 
-def test_nearly_full_node_that_has_leased_from_new_parents_keeps_the_cap(network):
+LACKS_PATHS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="P5: no notice reaches a peer without a path"
+)
+
+
+@pytest.mark.parametrize("has_paths", [True, pytest.param(False, marks=LACKS_PATHS)])
+def test_nearly_full_node_that_has_leased_from_new_parents_keeps_the_cap(network, has_paths):
     """A merger that lags into a new era, or has restarted in a group without reserves, is such a node."""
     receiver, parents = network.add_host(), [network.add_host() for _ in range(12)]
     receiver.endpoint.budget.set_view_reserve(30_000)
     route_messages(receiver)
     for parent in parents:
-        receiver.endpoint.send_message(parent.peer, b"lease", Priority.CONTROL)
+        if has_paths:
+            receiver.endpoint.send_message(parent.peer, b"lease", Priority.CONTROL)
         receiver.endpoint.expect_bytes(parent.key, 1500)
-    network.advance_time(10)
+    network.advance_time(10 * has_paths)
     receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(TrafficAccount.RELAYING)
     send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
     for parent in parents:

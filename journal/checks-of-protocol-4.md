@@ -1,0 +1,48 @@
+# Independent checks of the fixes for protocol 4
+
+Each tester was a model that had written none of the code, and worked for 30 to 55 minutes on unchanged programs. The machine was heavily loaded, so no result says anything about speed.
+
+| Part | Code | Found | Held |
+|---|---|---|---|
+| The core, with a record | 0.4.0 | Three halts in meshes of both address families | 147 epochs and 19,689 requests with latency and reordering: no fork, lost checkpoint or honest ban. Credit was late, and an observer's stall report was wrong |
+| Clients and connectors | 0.4.0 | 13 faults of observers, mirrors, `prepare` and the sign-up page | Mirrors of several files, damaged archives, 103 variants of input files |
+| The operator's tools | 0.4.0 | Five faults of adoptions, invitations, steering and staging | Damaged retired stores, unreadable steered data |
+| The new observer, mirrors and client | `47f3677` or just before | Five faults, three of them regressions. A failed `loom publish` deleted its mirror | An observer's answers on 88 routes under faults; 36 rounds of killed publishers and downloads |
+| Rollback, audits, leavers and credit | `47f3677` | Two leavers that never exited, and a false alarm | Two fault runs of six nodes. It ran no disk snapshot or forger |
+| Halts and the transport, with a record | `aba7ae2` | Two halts and three regressions | 105 epochs and 12,359 requests behind NAT: no fork, rollback or lost credit. One of 582 windows had 110% of the cap |
+
+The [bugs](bugs/README.md) have an entry for each fix. The fixes that followed the last three checks have had no further tester.
+Nearly all scripts of the finds ran once after their fix, not ten times, and about half of their controls ran.
+
+## 42 real nodes from 0.4.0
+
+They had 34 homes behind Linux NAT, six kills, an offline member, a ban and a pending adoption (at `d6c7eb1`). The script's last wait never held, so its results were checked afterwards: one successor
+with every epoch, the ban, the adoption and the ports. All 41 members ended above their old credit, and the successor verified. The verification of the old run was stopped at epoch 55 of 84.
+
+## Tests whose expectations changed
+
+Second readers found no test that became an expected failure. They found these weaker:
+
+- The test of departures after an era's seed is known now spreads its leavers. With the new run id, the old ones made a group too small, which prescribes another draw.
+- Open tasks may expire 48 blocks later, and two tests that required an alarm for a merge without a verdict are replaced. Both follow the new rules.
+- The last node of a halted run must now stay after its handover.
+
+The new run id alone failed twelve tests. These pass again by their draws, without a fix:
+
+- `test_waiting_joiners_do_not_converge_on_one_node`, `test_retained_inputs_do_not_accumulate`, and the test of forged later certificates, which also passes on six further seeds.
+- `test_nodes_that_request_old_slices_without_end_cannot_block_a_joiner` fails on seeds 2 and 5 of six further ones. Two attackers whose heartbeats are lost count as earlier
+  downloads, and hold each server's only slot. That is the [quota of four downloads](bugs/remaining-denial-of-service.md).
+
+## Leads
+
+- Two nodes that registered again in a successor reported `is_caught_up = false` while they trained at the tip. A banned node there stays in `syncing`.
+- One mixed-family campaign seed had six empty blocks in a row. The chain registers a newcomer that reaches no public node, and an invitation from a directory names one address per node.
+- `IgnoreSender` is permanent. No honest trigger is known.
+- A leaver stops following upgrades, and `--hours` has no limit in a paused mesh.
+- Attackers that delay their own proofs can suspend the expiry of open tasks, and so grow the state. Captors of a small group can claim a fault, and cause only a notice.
+- A newcomer that has an audit's snapshot, but not its state, requests the deltas from epoch 0.
+- A rotation back to an earlier admission key makes its revoked invitations valid again.
+- `loom migrate` without `--members` pins the discovered addresses of public volunteers. It refuses a member that has stored empty blocks and then missed two migrations.
+- `loom replay URL` of an earlier release is bound to its trusted checkpoint only if the server answers two requests alike.
+- A genesis does not store the speed of a fixed task size, so `loom plan genesis.json` assumes the model's.
+- With a one-way delay of 2.5 s, twelve blocks in a row were empty, as in release 0.4.0.
