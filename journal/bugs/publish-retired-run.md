@@ -4,8 +4,8 @@
 
 **Cause.** A directory's default run is the latest one with a block. Commands for a running mesh overrode that only for a run of an earlier release.
 
-**Fix.** They always select the run of the directory's `genesis.json`. A publication also replaces a run that its own continues, so a scheduled command survives
-an upgrade.
+**Fix.** They always select the run of the directory's `genesis.json`. A publication also replaces a run that its own continues,
+[if that is authentic](failed-publish-deletes-mirror.md).
 
 **Cost.** None.
 

@@ -2,6 +2,8 @@ import contextlib
 import gzip
 import http.server
 import socket
+import ssl
+import subprocess
 import threading
 import time
 from types import SimpleNamespace
@@ -13,7 +15,7 @@ from loom_mesh.api import http_client
 from loom_mesh.api.http_client import ApiError, DeadlineError, limit_request_time, stream_response
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.learning.data.file_store import HttpStore
-from loom_mesh.learning.data.urls import redact_url
+from loom_mesh.learning.data.urls import create_public_url, redact_text, redact_url
 
 
 @pytest.fixture
@@ -82,10 +84,48 @@ def test_requests_have_a_user_agent_and_the_query_which_is_never_printed(server,
         ("http://ada:top secret@host/a?sig=secret", "http://host/a"),
         ("https://host:443/a?user=a@b&sig=secret", "https://..."),
         ("http://ada:secret?secret@host/a", "http://..."),
+        ("unrecognized arguments: http://host/a b?sig=secret c", "unrecognized arguments: http://host/a b c"),
     ],
 )
 def test_redaction_removes_a_query(text, expected):
-    assert redact_url(text) == expected
+    assert redact_text(text) == expected
+
+
+@pytest.mark.parametrize(
+    ("url", "expected"),
+    [
+        ("http://ada:top secret@host:80/a b?top secret#secret", "http://host:80/a b"),
+        ("http://host/a?account=a@b&sig=secret", "http://..."),
+        ("http://ada:a#secret@host/a?account=a@b&sig=secret", "http://..."),
+        ("http://ada:7/secret@host/a?sig=secret", "http://...host/a"),
+        ("http://ada:[secret@host/a?sig=secret", "http://..."),
+    ],
+)
+def test_one_url_is_redacted_whatever_its_characters(url, expected):
+    assert redact_url(url) == expected
+    with pytest.raises(ValueError, match="has a query") as failure:
+        create_public_url(url)
+    assert "secret" not in str(failure.value)
+
+
+def test_trusted_certificate_may_have_only_a_common_name(find_program, tmp_path, monkeypatch):
+    options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem -out certificate.pem"
+    subprocess.run([find_program("openssl"), *options.split()], cwd=tmp_path, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+    with http.server.HTTPServer(("127.0.0.1", 0), http.server.BaseHTTPRequestHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            with pytest.raises(ApiError, match="CERTIFICATE_VERIFY_FAILED"):
+                read_body(f"https://localhost:{server.server_port}")
+            monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "certificate.pem"))
+            with pytest.raises(ApiError, match="mismatch"):
+                read_body(f"https://127.0.0.1:{server.server_port}")
+            with pytest.raises(ApiError, match="status 501"):  # The handler has no methods.
+                read_body(f"https://localhost:{server.server_port}")
+        finally:
+            server.shutdown()
 
 
 def test_redirect_is_followed_only_within_the_server(server):
@@ -126,6 +166,15 @@ def test_retry_after_holds_for_all_stores_of_a_mirror(server):
         with pytest.raises(DataUnavailableError, match="429"):
             store.read_range("file", 0, 1)
     assert len(server.requests) == 1
+
+
+@pytest.mark.parametrize("suffix", ["?account=a@b", "@v1"])
+def test_retry_after_does_not_hold_for_another_mirror(server, suffix):
+    server.responses = [(429, {"Retry-After": 60}, b""), (200, {}, b"a")]
+    busy, healthy = HttpStore(f"{server.url}/busy{suffix}"), HttpStore(f"{server.url}/healthy{suffix}")
+    with pytest.raises(DataUnavailableError, match="429"):
+        busy.read_range("file", 0, 1)
+    assert healthy.read_range("file", 0, 1).content == b"a"
 
 
 def test_error_of_a_proxy_is_retried_for_a_limited_time_but_not_that_of_a_node(server, monkeypatch):

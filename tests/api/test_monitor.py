@@ -415,6 +415,25 @@ def test_suspended_node_asks_its_peers_for_the_losses_that_it_missed(create_stor
     assert asyncio.run(wait_for_alarm()) == ["divergence"]
 
 
+def test_last_tip_is_evaluated_if_it_arrives_during_an_evaluation(create_stored_chain, monkeypatch):
+    chain, may_finish = create_stored_chain(), threading.Event()
+    monkeypatch.setattr(chain.learner, "compute_validation_loss", lambda *arguments: may_finish.wait(60) and 3.0)
+
+    async def wait_for_last_loss():
+        async with Monitor(chain, chain.learner).follow_tip(1) as monitor, asyncio.timeout(60):
+            while not monitor._samples:
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(0)  # The evaluation of epoch 0 starts.
+            chain.append_epochs(1)
+            while monitor._samples[-1].epoch != 1:
+                await asyncio.sleep(0.01)
+            may_finish.set()
+            while monitor.get_status().training.loss_epoch != 1:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(wait_for_last_loss())
+
+
 def test_estimate_keeps_the_loss_recent_while_an_evaluation_is_overdue(create_stored_chain, monkeypatch):
     chain, may_finish = create_stored_chain(), threading.Event()
     probe_count = monitor.PROBE_TOKEN_COUNT // chain.genesis.config.model.sequence_length

@@ -6,8 +6,10 @@ import json
 import re
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from types import SimpleNamespace
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import pytest
@@ -18,6 +20,7 @@ from loom_mesh.api.history import History, NodeReader, create_node_history
 from loom_mesh.api.monitor import MAX_LOSS_POINT_COUNT, select_loss_epochs
 from loom_mesh.audit import checkpoint_builder
 from loom_mesh.audit.summaries import summarize_entry
+from loom_mesh.learning.data.config import DataUnavailableError
 
 
 def send_request(url, path, method="GET"):
@@ -191,6 +194,34 @@ def test_requests_for_missing_parts_are_bounded(create_stored_chain, start_api, 
         finally:
             can_continue.set()
         assert [response.result()[0] for response in responses] == [200] * 3
+
+
+def test_delta_that_is_pruned_during_a_request_is_restored(stored_chain, start_api, monkeypatch):
+    advance_tip, pruned_epochs = stored_chain.archive.advance_tip, [1]
+
+    def prune_and_advance(*arguments):
+        if pruned_epochs:
+            delete_part(stored_chain, pruned_epochs.pop())
+        return advance_tip(*arguments)
+
+    monkeypatch.setattr(stored_chain.archive, "advance_tip", prune_and_advance)
+    expected = b"".join(stored_chain.learner.serialize_checkpoint(stored_chain.tips[1].checkpoint))
+    assert send_request(start_api(stored_chain), "/v1/checkpoints/1/weights") == (200, expected)
+    assert not pruned_epochs
+
+
+def test_data_errors_name_no_path_or_mirror(stored_chain, start_api, monkeypatch, caplog):
+    message = "No such file: '/private/shards'; http://private/shards returned HTTP status 500"
+    stored_chain.status_fields = {"data_error": message}
+    monkeypatch.setattr(
+        stored_chain.learner, "compute_validation_loss", Mock(side_effect=DataUnavailableError(message))
+    )
+    url = start_api(stored_chain)
+    while not (loss_error := get_json(url, "/v1/losses")["error"]):
+        time.sleep(0.01)
+    for text in (get_json(url, "/v1/status")["data_error"], loss_error):
+        assert "HTTP status 500" in text and "private" not in text
+    assert message in caplog.text
 
 
 def test_slow_replay_times_out_and_repeated_requests_continue_it(stored_chain, start_api, monkeypatch):

@@ -154,6 +154,34 @@ def test_publication_after_a_migration_replaces_the_retired_run(run_loom, stored
     assert sorted(path.name for path in Path("mirror").iterdir()) == ["checkpoints.json", "epoch-0"]
 
 
+def read_mirror_files():
+    return {path: path.is_file() and path.read_bytes() for path in Path("mirror").rglob("*")}
+
+
+def test_successor_at_a_url_replaces_a_run_only_with_its_run_id(
+    run_loom, stored_chain, create_stored_chain, start_api, monkeypatch
+):
+    run_loom("publish --output-directory mirror", stored_chain.directory.path)
+    expected_files, successor = read_mirror_files(), create_stored_chain(names=("a", "b", "c", "d")).append_epochs(1)
+    command = "publish --output-directory mirror", start_api(successor)
+    monkeypatch.setattr(type(successor.genesis), "ancestor_run_ids", (stored_chain.genesis.run_id,))
+    assert "--run-id" in run_loom(*command).stderr
+    assert read_mirror_files() == expected_files
+    assert (result := run_loom(*command, "--run-id", successor.run_id)).exit_status == 0, result.stderr
+    assert checkpoint_mirror.read_manifest("mirror").run_id == successor.run_id
+
+
+@pytest.mark.parametrize("epoch_offset", [0, 1])
+def test_false_weights_of_a_successor_change_no_file(run_loom, stored_chain, epoch_offset):
+    run_loom("publish --output-directory mirror", stored_chain.directory.path)
+    expected_files, epoch = read_mirror_files(), checkpoint_mirror.read_manifest("mirror").epochs[0] + epoch_offset
+    with pytest.raises(ChainError, match="do not match"):
+        mirror_publication.publish_checkpoint(
+            Path("mirror"), bytes(32), epoch, bytes(32), 1024, [bytes(40000)], [stored_chain.genesis.run_id]
+        )
+    assert read_mirror_files() == expected_files
+
+
 @pytest.mark.parametrize(
     ("status", "headers", "expected_delay"), [(503, {}, 0), (502, {}, 0), (429, {"Retry-After": "3"}, 3)]
 )

@@ -19,7 +19,7 @@ from loom_mesh.audit.checkpoint_builder import ArchiveCheckpointBuilder
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.state import ChainState
-from loom_mesh.errors import ChainError
+from loom_mesh.errors import ChainError, MissingBlobError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import CheckpointBuilder, EntrySummary, RunReader, get_store
@@ -163,7 +163,12 @@ class History(Generic[TipType]):
                         deadline = await self.restore_delta(entry, deadline)
                 adopted_epoch = builder.get_adopted_epoch(tip)
                 adopted = None if adopted_epoch is None else await self.load_tip(adopted_epoch, may_restore)
-                tip = exact_tip = await run_job(builder.advance_tip, tip, adopted)
+                try:
+                    tip = exact_tip = await run_job(builder.advance_tip, tip, adopted)
+                except MissingBlobError as error:
+                    if not (may_restore and error.epoch == next_epoch):
+                        raise
+                    deadline = await self.restore_delta(entry, deadline)  # It has been pruned since the check.
         finally:
             self._cache_tip(exact_tip)  # A repeated request continues from here.
         return tip

@@ -19,7 +19,14 @@ import urllib3
 
 from loom_mesh.learning.data.file_store import MIN_HTTP_BYTES_PER_SECOND
 from loom_mesh.learning.data.http_deadline import DeadlinePool, is_temporary_status, read_retry_after
-from loom_mesh.learning.data.urls import create_authorization_headers, is_url, join_url, redact_url, remove_credentials
+from loom_mesh.learning.data.urls import (
+    create_authorization_headers,
+    is_url,
+    join_url,
+    redact_text,
+    redact_url,
+    remove_credentials,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -209,4 +216,4 @@ def _describe_transport_error(error: BaseException) -> str:
     """urllib3 wraps the cause in errors that describe its own objects."""
     while not isinstance(error, OSError) and error.__cause__:
         error = error.__cause__
-    return str(error.strerror or error) if isinstance(error, OSError) else redact_url(repr(error))
+    return str(error.strerror or error) if isinstance(error, OSError) else redact_text(repr(error))

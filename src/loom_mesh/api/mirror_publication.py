@@ -28,19 +28,22 @@ from loom_mesh.storage.files import write_atomic_file
 
 JOURNAL_FILE_NAME = ".checkpoint-journal"  # The epochs whose files the manifest may not name.
 _TEMPORARY_SUFFIX = r"\.[0-9a-f]{8}\.tmp"  # That of `write_atomic_file`.
+_UNVERIFIED_SUFFIX = ".00000000.tmp"
 # Release 0.4.0 named the index file `index`.
-_EPOCH_FILE_NAME = re.compile(rf"([0-9]+|index|{re.escape(INDEX_FILE_NAME)})({_TEMPORARY_SUFFIX})?")
+_VERIFIED_FILE_NAME = re.compile(rf"([0-9]+|index|{re.escape(INDEX_FILE_NAME)})")
+_EPOCH_FILE_NAME = re.compile(rf"{_VERIFIED_FILE_NAME.pattern}({_TEMPORARY_SUFFIX})*")
 _TEMPORARY_FILE_NAME = re.compile(
     rf"({re.escape(MANIFEST_FILE_NAME)}|{re.escape(JOURNAL_FILE_NAME)}){_TEMPORARY_SUFFIX}"
 )
 
 
 def read_own_manifest(directory: Path, run_id: bytes, ancestor_run_ids: Collection[bytes] = ()) -> Manifest:
-    """Raise ValueError if `directory` holds a run that `run_id` does not continue."""
+    """Raise ValueError if `directory` holds a run other than `run_id` and `ancestor_run_ids`."""
     if not (directory / MANIFEST_FILE_NAME).exists():
         return Manifest(run_id.hex(), ())
     if bytes.fromhex((manifest := read_manifest(str(directory))).run_id) not in (run_id, *ancestor_run_ids):
-        raise ValueError(f"{directory} holds run {manifest.run_id}, expected {run_id.hex()}")
+        advice = "a successor replaces it only if --run-id names that successor"
+        raise ValueError(f"{directory} holds run {manifest.run_id}, expected {run_id.hex()}; {advice}")
     return manifest
 
 
@@ -53,7 +56,7 @@ def publish_checkpoint(
     buffers: Iterable[Buffer],
     ancestor_run_ids: Collection[bytes] = (),
 ) -> None:
-    """The manifest names `epoch` only once its files are complete and match `root`. The caller holds a lock.
+    """No published file changes until all of `buffers` are stored and match `root`. The caller holds a lock.
 
     The latest other checkpoint of the same run stays.
     """
@@ -63,17 +66,20 @@ def publish_checkpoint(
         raise FileExistsError(f"{paths[0]} is not part of this mirror; move it, or use another --output-directory")
     write_atomic_file(directory / JOURNAL_FILE_NAME, msgspec.msgpack.encode([epoch, *earlier.epochs]))
     try:
-        if earlier.run_id != run_id.hex():  # Both runs may have a checkpoint with this number.
-            _write_manifest(directory, earlier := Manifest(run_id.hex(), ()))
-            _delete_files(epoch_directory, _EPOCH_FILE_NAME)
         create_directory(epoch_directory)
-        digests = list[bytes]()
+        digests, unverified_paths = list[bytes](), list[Path]()
         for file_index, chunks in enumerate(split_files(split_chunks(buffers, chunk_bytes), chunk_bytes)):
             digests += map(hash_bytes, chunks)
-            write_atomic_file(epoch_directory / str(file_index), b"".join(chunks))
+            unverified_paths.append(path := epoch_directory / f"{file_index}{_UNVERIFIED_SUFFIX}")
+            write_atomic_file(path, b"".join(chunks))
         if hash_bytes(build_index_over_digests(digests, chunk_bytes)[-1]) != root:
             raise ChainError(epoch, f"the weights do not match weights_root={root.hex()}")
-        write_atomic_file(epoch_directory / INDEX_FILE_NAME, b"".join(digests))
+        if earlier.run_id != run_id.hex():  # Both runs may have a checkpoint with this number.
+            _write_manifest(directory, earlier := Manifest(run_id.hex(), ()))
+            _delete_files(epoch_directory, _VERIFIED_FILE_NAME)
+        for file_index, path in enumerate(unverified_paths):
+            path.replace(epoch_directory / str(file_index))
+        write_atomic_file(epoch_directory / INDEX_FILE_NAME, b"".join(digests))  # It also syncs the renames.
         epochs = epoch, *sorted(set(earlier.epochs) - {epoch}, reverse=True)
         _write_manifest(directory, Manifest(run_id.hex(), epochs[:RETAINED_CHECKPOINT_COUNT]))
     finally:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 from collections import deque
@@ -14,15 +15,25 @@ from msgspec.structs import replace
 
 from loom_mesh.api.history import History, NodeView
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline, read_baseline
-from loom_mesh.api.status import STALL_EPOCH_COUNT, Alarm, NodeStatus, TrainingStatus, describe_activity
+from loom_mesh.api.status import (
+    STALL_EPOCH_COUNT,
+    Alarm,
+    NodeStatus,
+    TrainingStatus,
+    describe_activity,
+    summarize_data_error,
+)
 from loom_mesh.api.views import LossesView, LossPoint
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.epoch_records import MergedEpoch
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT
 from loom_mesh.errors import ChainError
+from loom_mesh.learning.data.config import DataError, DataUnavailableError
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.messages import LossReport
+
+logger = logging.getLogger(__name__)
 
 CURVE_KEY = "loss_curve"
 SAMPLE_INTERVAL_SECONDS = 0.25
@@ -95,6 +106,7 @@ class Monitor:
         self._uniform_loss = math.log(self._config.model.vocabulary_size)
         self._baseline = read_baseline(node.archive)
         self._missed_epochs = asyncio.Event()
+        self._has_unevaluated_tip = False
         self._probe_epoch, self._lowest_probe_loss = 0, self._uniform_loss
         self._latest_probe: LossPoint | None = None
         self._probe_offset = 0.0  # The loss minus the probe's, at the latest epoch that has both.
@@ -230,9 +242,9 @@ class Monitor:
                 finalization_time = time.monotonic() - status.seconds_since_finalization
                 token_count = self.node.tip.state.merged_token_count
                 self._add_sample(_Sample(finalization_time, epoch, token_count, status.epoch_seconds))
-                is_due = 0 < loss_interval_epochs <= epoch - max(self._losses, default=-loss_interval_epochs)
+                is_due = self._has_unevaluated_tip = self._is_evaluation_due(loss_interval_epochs)
                 if is_due and (evaluation is None or evaluation.done()):
-                    evaluation = tasks.create_task(self._evaluate_within_time_share())
+                    evaluation = tasks.create_task(self._evaluate_within_time_share(loss_interval_epochs))
                 elif is_due and epoch >= self._probe_epoch + PROBE_INTERVAL_EPOCHS and (probe is None or probe.done()):
                     self._probe_epoch, probe = epoch, tasks.create_task(self._probe_divergence(self.node.tip))
 
@@ -272,10 +284,16 @@ class Monitor:
         if has_risen:
             await self._evaluate_tip(tip)
 
-    async def _evaluate_within_time_share(self) -> None:
-        # The first evaluation includes the compilation of kernels.
-        async with limit_time_share(MAX_EVALUATION_TIME_SHARE if self._losses else 1):
-            await self._evaluate_with_probe(self.node.tip)
+    def _is_evaluation_due(self, interval_epochs: int) -> bool:
+        return 0 < interval_epochs <= self.node.tip.state.epoch - max(self._losses, default=-interval_epochs)
+
+    async def _evaluate_within_time_share(self, interval_epochs: int) -> None:
+        """Continue with a tip that has arrived meanwhile, since a paused or finished run has no later one."""
+        while self._has_unevaluated_tip and self._is_evaluation_due(interval_epochs):
+            self._has_unevaluated_tip = False
+            # The first evaluation includes the compilation of kernels.
+            async with limit_time_share(MAX_EVALUATION_TIME_SHARE if self._losses else 1):
+                await self._evaluate_with_probe(self.node.tip)
 
     async def _evaluate_with_probe(self, tip: Tip) -> None:
         """The probe's tokens are always the same, so most of its error is a constant."""
@@ -305,7 +323,14 @@ class Monitor:
                 except ChainError:
                     self._first_curve_epoch = max(self._first_curve_epoch, epoch + 1)
                 except OSError as error:
-                    self._error = str(error)
+                    self._record_error(error)
+
+    def _record_error(self, error: Exception) -> None:
+        """The API serves `_error`, so only the log names paths and mirrors."""
+        names_location = isinstance(error, DataError | DataUnavailableError) or getattr(error, "filename", None)
+        previous, self._error = self._error, summarize_data_error(str(error)) if names_location else str(error)
+        if names_location and self._error != previous:
+            logger.warning("cannot evaluate the validation loss: %r", str(error))
 
     async def _compute_loss(self, tip: Tip, token_count: int) -> float | None:
         sequence_count = max(1, token_count // self._config.model.sequence_length)
@@ -319,7 +344,7 @@ class Monitor:
             executor = self._probe_executor if token_count == PROBE_TOKEN_COUNT else self._executor
             loss = await asyncio.get_running_loop().run_in_executor(executor, compute_loss)
         except (ValueError, OSError) as error:  # The data mirror is unreachable or corrupt.
-            self._error = str(error)
+            self._record_error(error)
             return None
         self._error = None
         # The cross entropy clips NaN logits to one value, which gives exactly the loss of uniform predictions.

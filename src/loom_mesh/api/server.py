@@ -8,6 +8,8 @@ from http import HTTPStatus
 from pathlib import Path
 from urllib.parse import parse_qsl
 
+from msgspec.structs import replace
+
 from loom_mesh.api import views
 from loom_mesh.api.chain_routes import ChainEnd, ChainRoutes
 from loom_mesh.api.history import History, NodeReader, TipDownloader, create_node_history
@@ -15,6 +17,7 @@ from loom_mesh.api.http_server import HttpError, Response, create_json_response,
 from loom_mesh.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.restoration import RestorationPendingError, TimeBudget
+from loom_mesh.api.status import summarize_data_error
 from loom_mesh.chain.state import ChainState
 from loom_mesh.errors import ChainError, UnsupportedReadError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
@@ -98,7 +101,9 @@ class _Routes:
                     is_temporary=True,
                 )
             case ["v1", "status"]:
-                return create_json_response(self._monitor.get_status())
+                status = self._monitor.get_status()
+                data_error = status.data_error and summarize_data_error(status.data_error)
+                return create_json_response(replace(status, data_error=data_error))
             case ["runs", run_id, "v1", *rest]:
                 (routes, end), route = self._get_retired_routes(run_id), ["v1", *rest]
             case ["v1", "overview"]:

@@ -1,5 +1,6 @@
 """What a node reports about itself."""
 
+import re
 from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct, field
@@ -116,6 +117,12 @@ def explain_missing_task(assignment: "Assignment") -> str | None:
     if 0 < controls.final_epoch < assignment.training_epoch:
         return "the run settles its last credit and audits"
     return "the run is starting"
+
+
+def summarize_data_error(message: str) -> str:
+    """Return what the unauthenticated API may show of `message`, which names local paths and mirrors."""
+    codes = ", ".join(sorted(set(re.findall(r"\bHTTP status ([0-9]{3})\b", message))))
+    return f"a read has failed{codes and f' with HTTP status {codes}'} (the node's log has the location and the cause)"
 
 
 def describe_activity(status: NodeStatus) -> str:

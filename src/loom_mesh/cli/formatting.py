@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from loom_mesh.learning.data.urls import redact_url
+from loom_mesh.learning.data.urls import redact_text
 
 if TYPE_CHECKING:
     from tqdm import tqdm
@@ -46,7 +46,7 @@ def describe_error(error: Exception) -> str:
 
 def sanitize_message(message: str) -> str:
     """Remove passwords, and escape control characters other than line breaks."""
-    return "\n".join(map(escape_text, redact_url(message).split("\n")))
+    return "\n".join(map(escape_text, redact_text(message).split("\n")))
 
 
 def escape_text(text: str) -> str:

@@ -1,6 +1,7 @@
 """The options `--genesis` and `--run-id`, which name a genesis as a file or a URL."""
 
 import argparse
+from urllib.parse import urlsplit
 
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.chain.genesis import GENESIS_VERSION, Genesis
@@ -26,7 +27,7 @@ def is_earlier_version(version: int) -> bool:
 
 def get_genesis_route(url: str) -> str:
     """`url` is that of a JSON file, or of a node's API."""
-    return "" if redact_url(url).endswith(".json") else "/v1/genesis"
+    return "" if urlsplit(url).path.endswith(".json") else "/v1/genesis"
 
 
 def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = None) -> Genesis | None:

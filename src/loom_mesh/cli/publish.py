@@ -36,7 +36,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     directory = arguments.output_directory
     with open_live_source(arguments.source, arguments.run_id, arguments.trusted_checkpoint) as reader:
-        header, ancestor_run_ids = reader.header, reader.genesis.ancestor_run_ids
+        is_authentic = arguments.run_id or not isinstance(reader.source, RemoteSource)  # Anyone can make a successor.
+        header, ancestor_run_ids = reader.header, reader.genesis.ancestor_run_ids if is_authentic else ()
         read_own_manifest(directory, header.run_id, ancestor_run_ids)  # It refuses another run before the download.
         epoch = _select_published_epoch(reader, arguments)
         block_hash, root = verify_certified_hashes(reader, epoch)

@@ -15,7 +15,14 @@ from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
 from loom_mesh.learning.data.config import DataError, DataUnavailableError
-from loom_mesh.learning.data.urls import create_authorization_headers, is_url, join_url, redact_url, remove_credentials
+from loom_mesh.learning.data.urls import (
+    create_authorization_headers,
+    is_url,
+    join_url,
+    redact_text,
+    redact_url,
+    remove_credentials,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +69,7 @@ class _Server:
             raise DataUnavailableError(self._message, seconds, is_temporary=True)
 
 
-_SERVERS = weakref.WeakValueDictionary[str, _Server]()  # By location.
+_SERVERS = weakref.WeakValueDictionary[str, _Server]()  # By URL, without credentials.
 
 
 class HttpStore:
@@ -76,14 +83,14 @@ class HttpStore:
         self.location, self._headers = redact_url(url).rstrip("/"), create_authorization_headers(url)
         self._url, self._http_error = remove_credentials(url), urllib3.exceptions.HTTPError
         self._pool = DeadlinePool(self._url, HTTP_CONNECTION_COUNT, HTTP_TIMEOUT_SECONDS)
-        self._server = _SERVERS.setdefault(self.location, _Server())
+        self._server = _SERVERS.setdefault(join_url(self._url, "/"), _Server())
 
     def read_range(self, file_name: str, offset: int, length: int) -> FileRange:
         self._server.check_availability()
         try:
             return self._request_range(quote(file_name), offset, length)
         except (self._http_error, TimeoutError) as error:
-            message = f"cannot read {self.location}/{file_name}: {redact_url(str(error))}"
+            message = f"cannot read {self.location}/{file_name}: {redact_text(str(error))}"
             raise DataUnavailableError(message, is_temporary=True) from error
 
     def _request_range(self, path: str, offset: int, length: int) -> FileRange:

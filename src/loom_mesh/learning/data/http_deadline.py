@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import io
 import logging
+import ssl
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
@@ -12,7 +13,7 @@ from urllib.parse import urlsplit
 import urllib3
 
 from loom_mesh import __version__
-from loom_mesh.learning.data.urls import redact_url
+from loom_mesh.learning.data.urls import redact_text
 
 MAX_RETRY_AFTER_SECONDS = 600.0
 _COMMON_HEADERS = {"User-Agent": f"loom-mesh/{__version__}"}  # Firewalls of CDNs refuse requests without one.
@@ -20,7 +21,7 @@ _IS_OVERDUE: ContextVar[Callable[[], bool]] = ContextVar("is_overdue")
 
 
 def _redact_record(record: logging.LogRecord) -> bool:
-    record.msg, record.args = redact_url(record.getMessage()), ()
+    record.msg, record.args = redact_text(record.getMessage()), ()
     return True
 
 
@@ -62,7 +63,11 @@ class DeadlineResponse(StrictResponse):
 
 class DeadlinePool:
     def __init__(self, url: str, connection_count: int, timeout_seconds: float) -> None:
-        self._pool = urllib3.connection_from_url(url, maxsize=connection_count, timeout=timeout_seconds, retries=False)
+        # Unlike the default context of urllib3, that of `ssl` accepts a certificate with only a common name.
+        options = {"ssl_context": ssl.create_default_context()} if urlsplit(url).scheme == "https" else {}
+        self._pool = urllib3.connection_from_url(
+            url, maxsize=connection_count, timeout=timeout_seconds, retries=False, **options
+        )
         self._pool.ConnectionCls = type("Connection", (self._pool.ConnectionCls,), {"response_class": DeadlineResponse})
 
     def close(self) -> None:

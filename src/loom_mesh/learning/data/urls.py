@@ -6,15 +6,33 @@ from urllib.parse import unquote_to_bytes, urlsplit
 
 _CREDENTIALS = re.compile(r"(?<=://)[^\n/:]*:(?:(?!://).)*@|(?<![^\s/'=])[^\s/:'=]*:[^\s/]*@|(?<=://)[^\n/]*@")
 _CREDENTIALS_WITH_SPACE = re.compile(r"(?<=://)[^\n/?#]* [^\n/?#]*@")  # They would hide the query from `_QUERY`.
-_QUERY = re.compile(r"""(https?://)([^\s?#]*)[?#](\S*?)(?=['"):;,]*(?:\s|$))""", re.IGNORECASE)
+_QUERY = re.compile(  # A path may have spaces if `?name=` follows.
+    r"""(https?://)([^\s?#]*|[^\n?#]*(?=\?[^\s=?]+=))[?#](\S*?)(?=['"):;,]*(?:\s|$))""", re.IGNORECASE
+)
 
 
 def is_url(location: str) -> bool:
     return location.lower().startswith(("http://", "https://"))
 
 
-def redact_url(text: str) -> str:
-    """Remove whatever may be `user:password@` or a query from every URL in `text`. The result is only for display."""
+def redact_url(location: str) -> str:
+    """Return one URL or path without credentials and query. Only for display: distinct URLs may give one result."""
+    if not is_url(location):
+        return redact_text(location)  # It may be a URL with a mistyped scheme.
+    prefix = f"{location.partition(':')[0]}://..."
+    if "@" in location.partition("?")[2]:  # What precedes it may be a password, and what follows it a query.
+        return prefix
+    try:
+        parts = urlsplit(location)
+    except ValueError:
+        return prefix
+    if "@" in parts.path + parts.fragment:  # A password with "/" or "#" may end there.
+        return prefix + urlsplit(f"/{location.rpartition('@')[2].lstrip('/')}").path[1:]
+    return remove_credentials(parts._replace(query="", fragment="").geturl())
+
+
+def redact_text(text: str) -> str:
+    """Remove whatever may be `user:password@` or a query from a library's message, where URLs have no known end."""
 
     def remove_query(match: re.Match[str]) -> str:
         """Before an "@", a "?" may be part of a password. After it, the text may be part of a query."""
@@ -43,8 +61,7 @@ def create_public_url(url: str) -> str:
     except ValueError:  # Its message may quote the password.
         public_url = url
     if re.search("[@?#]", public_url):
-        address = _describe_address(url)
-        raise ValueError(f"the URL of {address} has a query, or a password or path that must be percent-encoded")
+        raise ValueError(f"the URL {redact_url(url)} has a query, or a password or path that must be percent-encoded")
     return public_url
 
 
@@ -54,12 +71,8 @@ def create_authorization_headers(url: str) -> dict[str, str]:
         _ = parts.port  # After a "/" in a password, the start of that is taken for the port.
     except ValueError as error:  # Its message may quote the password.
         reason = "a password in it must be percent-encoded, and its port must be a number" if "@" in url else error
-        raise ValueError(f"the URL of {_describe_address(url)} is invalid: {reason}") from None
+        raise ValueError(f"the URL {redact_url(url)} is invalid: {reason}") from None
     if parts.username is None:
         return {}
     credentials = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
     return {"Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
-
-
-def _describe_address(url: str) -> str:
-    return re.split("[?#]", url.rpartition("@")[2])[0]
