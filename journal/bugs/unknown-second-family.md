@@ -13,6 +13,5 @@ A public node also keeps its class while only the primary family is silent. Othe
 **Cost.** One record and its acknowledgement for each test that a dual-stack founder helps in. A node with a route but no answer in the second family needs all four rounds of a test.
 
 **Limits.** The chain still registers a newcomer that can connect to no public node, and an invitation from a data directory names one address for each public node.
-A public node that restarts during an outage of the primary family is listed without it until its next test.
 
 **Tests.** `tests/network/test_dual_stack.py` and `tests/chain/test_dual_stack_departures.py`.

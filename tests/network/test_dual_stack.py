@@ -2,7 +2,7 @@
 
 import pytest
 
-from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, combine_levels, is_public
+from loom_mesh.chain.reachability import PUBLIC, PUNCHABLE, PeerEntry, combine_levels, is_public
 from loom_mesh.network.reachability_tester import RETEST_SECONDS
 from tests.network.test_connectivity import add_home_node, finalize_epochs, is_delivered, start_hosts
 
@@ -34,6 +34,22 @@ def test_public_nodes_stay_public_during_an_outage_of_the_primary_family(network
     drop_ipv4(network)
     network.advance_time(2 * RETEST_SECONDS)
     assert all(is_public(founder.endpoint.get_reachability()) for founder in founders)
+
+
+@pytest.mark.parametrize("is_record_stored", [True, False])
+def test_public_node_that_restarts_during_an_outage_of_the_primary_family_keeps_its_class(network, is_record_stored):
+    (founder, other_founder), _ = start_dual_stack_mesh(network)
+    record = founder.endpoint.address_book.own_record
+    network.table.entries[founder.key] = PeerEntry(founder.node_key.public_key, record.reachability)
+    drop_ipv4(network)
+    founder.restart_endpoint()
+    founder.endpoint.address_book.add_record(other_founder.key, other_founder.endpoint.address_book.own_record)
+    founder.endpoint.address_book.stored_own_record = record if is_record_stored else None
+    start_hosts(network, [founder], seconds=120)
+    assert founder.endpoint.get_reachability() == (record.reachability if is_record_stored else None)
+    network.get_delays = lambda packet: [0.05]
+    network.advance_time(60)
+    assert founder.endpoint.get_reachability() == combine_levels(PUBLIC, PUBLIC)
 
 
 def test_member_confirms_the_only_public_address_in_its_family(network):

@@ -319,12 +319,23 @@ class ReachabilityTester:
         )
         return PUNCHABLE if is_stable else OUTBOUND_ONLY, observed
 
+    def _was_public(self) -> bool:
+        """Return whether the latest test found this node public, even if an earlier process ran it."""
+        book = self._book
+        if record := book.own_record or book.stored_own_record:
+            return is_public(record.reachability) and not self.is_outbound_only
+        entry = book.get_peer_table().entries.get(book.key.transport_key)
+        primary_level, secondary_level = split_levels(entry.reachability if entry else 0)
+        return primary_level == PUBLIC and secondary_level > 0 and not self.is_outbound_only  # A guess has one level.
+
     def _finish_test(self, test: _Test) -> None:
         paths, previous = self._paths, self._book.own_record
         (primary_level, primary), (secondary_level, secondary) = (self._classify_family(test, item) for item in (0, 1))
         self._test, self._asked_families = None, self._list_helper_families(test)
         # An outage of the primary family must not turn all public nodes into private ones.
-        is_outage = not primary_level and previous and is_public(previous.reachability) and self._has_route(0)
+        is_outage = not primary_level and secondary_level and self._has_route(0) and self._was_public()
+        if is_outage and not previous:
+            self._book.own_record = self._book.stored_own_record
         if is_outage or not (reachability := combine_levels(primary_level, secondary_level)):
             self._failure_count += 1  # No helper answered, which says nothing about this node's class.
             self._next_time = paths.clock.time() + _BACKOFF.compute_delay(
