@@ -13,6 +13,7 @@ class ReplySources:
     """A local host is a packed IP address. Without an entry, the routing table selects the source."""
 
     def __init__(self) -> None:
+        self.advertised_host: bytes | None = None  # Never suppressed, since peers keep sending to it.
         self._entries: OrderedDict[str, tuple[bytes, float]] = OrderedDict()  # By remote host, with the arrival time.
         self._default_hosts: set[bytes] = set()
         self._replaced_hosts: set[bytes] = set()
@@ -37,5 +38,5 @@ class ReplySources:
         """Call regularly with the sources of the default routes. A replaced one may remain configured but unrouted."""
         previous_hosts, self._default_hosts = self._default_hosts, set(local_hosts)
         if replaced_hosts := previous_hosts - self._default_hosts:
-            self._replaced_hosts, self._replacement_time = replaced_hosts, now
+            self._replaced_hosts, self._replacement_time = replaced_hosts - {self.advertised_host}, now
             self._entries = OrderedDict(item for item in self._entries.items() if item[1][0] not in replaced_hosts)

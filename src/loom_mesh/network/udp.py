@@ -93,6 +93,10 @@ class UdpSocket:
         self._loop = loop
         loop.add_reader(self._socket, self._read_datagrams, on_datagram)
 
+    def set_advertised_address(self, address: Address) -> None:
+        """Replies keep leaving from the IP literal in `address` after the default route has changed its source."""
+        self._reply_sources.advertised_host = self._pack_host(address[0])
+
     def send_datagram(self, data: bytes, address: Address) -> None:
         host, port = self._map_host(address[0]), address[1]
         try:
@@ -155,10 +159,13 @@ class UdpSocket:
     def _map_host(self, host: str) -> str:
         return f"::ffff:{host}" if self._is_ipv6 and ":" not in host else host
 
+    def _pack_host(self, host: str) -> bytes:
+        return ipaddress.ip_address(self._map_host(host)).packed
+
     def _find_reply_source(self, remote_host: str) -> bytes | None:
         if (now := time.monotonic()) >= self._next_route_check_time:
             self._next_route_check_time = now + _ROUTE_CHECK_SECONDS
-            hosts = (ipaddress.ip_address(self._map_host(host)).packed for host, _ in self.list_local_addresses())
+            hosts = (self._pack_host(host) for host, _ in self.list_local_addresses())
             self._reply_sources.set_default_hosts(hosts, now)
         return self._reply_sources.find_source(remote_host, now)
 

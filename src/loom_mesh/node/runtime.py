@@ -184,6 +184,8 @@ class _NodeProcess:
                 keeps_history=options.keeps_history,
                 known_checkpoint=(known.epoch, known.block_hash) if (known := self._known_mesh) else None,
             )
+            if settings.advertised_address:
+                udp_socket.set_advertised_address(settings.advertised_address)
             learner = components.learner or self._create_learner(rules.genesis)
             self._garbage_collector = cleanup.enter_context(contextlib.closing(GarbageCollector()))
             self._event_log = cleanup.enter_context(contextlib.closing(EventLog(self._directory.event_log_path)))
