@@ -35,7 +35,8 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 
 ## Leads
 
-- Two nodes that registered again in a successor reported `is_caught_up = false` while they trained at the tip. A banned node there stays in `syncing`.
+- Two nodes that registered during a successor's first era reported `is_caught_up = false` while they trained at the tip. They cast one vote in 70 epochs: by their events, the delta came
+  after the lock, probably because newcomers have no scheduled parents. A banned node there stays in `syncing`.
 - One mixed-family campaign seed had six empty blocks in a row. The chain registers a newcomer that reaches no public node, and an invitation from a directory names one address per node.
 - `IgnoreSender` is permanent. No honest trigger is known.
 - A leaver stops following upgrades, and `--hours` has no limit in a paused mesh.
