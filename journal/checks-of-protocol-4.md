@@ -45,5 +45,6 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 - A rotation back to an earlier admission key makes its revoked invitations valid again.
 - `loom migrate` without `--members` pins the discovered addresses of public volunteers. It refuses a member that has stored empty blocks and then missed two migrations.
 - `loom replay URL` of an earlier release is bound to its trusted checkpoint only if the server answers two requests alike.
+- The status can quote a local path after an error of a staged release. A request for a part can race with its pruning.
 - A genesis does not store the speed of a fixed task size, so `loom plan genesis.json` assumes the model's.
 - With a one-way delay of 2.5 s, twelve blocks in a row were empty, as in release 0.4.0.

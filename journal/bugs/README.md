@@ -385,6 +385,9 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom publish` deleted a directory that it had not created](publish-deletes-user-directory.md)
 - [`loom publish` published the retired run after a migration](publish-retired-run.md)
 - [`loom replay` accepted a block that the trusted checkpoint excluded](replay-outside-trusted-checkpoint.md)
+- [A trusted certificate without a subjectAltName was refused](common-name-certificate.md)
+- [Old weights got status 503 when a delta was pruned during the request](delta-pruned-during-request.md)
+- [A failed `loom publish` deleted the mirror](failed-publish-deletes-mirror.md)
 
 ## Training data and mirrors
 
@@ -422,6 +425,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Requests reached a data mirror during its `Retry-After`](retry-after-per-store.md)
 - [A slow data mirror delayed a node's initial weights](slow-mirror-blocks-initial-weights.md)
 - [The query of a URL was logged, and not sent](url-query-logged.md)
+- [One mirror's `Retry-After` blocked another](retry-after-blocks-other-mirror.md)
+- [A space or an `@` in a URL exposed its signed query](url-redaction-misses-query.md)
 
 ## Status, monitor and dashboard
 
@@ -459,6 +464,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The status gave two wrong reasons for missing credit](status-denies-merged-update.md)
 - [The count of merged tokens was too high](token-count-includes-shared-batches.md)
 - [`loom watch` ended without the loss of the final weights](watch-omitted-final-loss.md)
+- [A tip that arrived during an evaluation was never evaluated](last-tip-not-evaluated.md)
 
 ## Set-up, service and files
 
