@@ -116,6 +116,32 @@ def test_paused_mesh_stops_once_its_nodes_report_that_they_leave():
     assert simulation.run_until(lambda: not any(host.is_running for host in simulation.hosts), 300)
 
 
+def stop_public_node_first(leaver_count):
+    simulation = start_mesh(5, public_count=1, symmetric_nat_fraction=1)
+    (public_host,) = list_public_hosts(simulation)
+    simulation.request_leave(public_host)
+    assert simulation.run_until(lambda: not public_host.is_running)
+    leavers = [host for host in simulation.hosts if host is not public_host][:leaver_count]
+    for host in leavers:
+        simulation.request_leave(host)
+    simulation.advance_time(300)
+    return simulation, public_host, leavers
+
+
+def test_leavers_behind_symmetric_nats_outlast_a_restart_of_the_only_public_node():
+    simulation, public_host, leavers = stop_public_node_first(leaver_count=2)
+    assert all("second signal" in host.process.core.get_status().leave_wait_reason for host in leavers)
+    simulation.start_process(public_host)
+    run_epochs(simulation, 2)
+    assert simulation.run_until(lambda: not any(host.is_running for host in leavers))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no leaver can distinguish this from the previous test")
+def test_leavers_behind_symmetric_nats_exit_if_the_mesh_stops_public_node_first():
+    _, _, leavers = stop_public_node_first(leaver_count=4)
+    assert not any(host.is_running for host in leavers)
+
+
 def test_founders_of_a_run_without_a_block_can_stop():
     simulation = Simulation(create_small_config(node_count=5))
     for host in simulation.hosts[:2]:

@@ -56,7 +56,7 @@ def test_quorum_that_answers_without_voting_is_not_reported_as_offline(monkeypat
         monkeypatch.setattr(host.process.core.services.votes, "may_sign", lambda epoch: False)
     simulation.advance_time(90)
     reason = simulation.hosts[0].process.core.get_status().stall_reason
-    assert "nodes answer, but 3 have not agreed" in reason and "public node" in reason
+    assert "nodes answer, but epoch" in reason and "lacks a quorum of 3 votes" in reason and "public node" in reason
 
 
 def test_long_task_is_not_reported_as_a_missing_quorum():

@@ -9,7 +9,7 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.membership.machine import Membership
 from loom_mesh.network.messages import MAX_EPOCH_RANGE_COUNT, CustodyReport
 from loom_mesh.storage import layout
-from loom_mesh.sync.history import custody, replicas
+from loom_mesh.sync.history import custody, handover, replicas
 from loom_mesh.sync.history import scan as history_scan
 from loom_mesh.sync.history import server as history_server
 from loom_mesh.sync.history.handover import Handover
@@ -150,6 +150,55 @@ def test_leaver_hands_over_to_a_lagging_member_to_which_it_cannot_connect(reques
         reason = "the member is silent until the last public node's timeout, as a crashed one is"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert "custody" not in list_invariants(simulation)
+
+
+def start_mesh_with_isolated_hosts(node_count, isolated_count):
+    """Return the simulation, its only public host and those behind a symmetric NAT."""
+    config = create_small_config(
+        node_count=node_count,
+        outbound_only_fraction=1 - 1 / node_count,
+        symmetric_nat_fraction=isolated_count / (node_count - 1),
+    )
+    simulation = Simulation(config)
+    assert simulation.run_to_epoch(12)
+    (public_host,) = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    return simulation, public_host, [host for host in simulation.hosts if host.link.addressing.is_symmetric]
+
+
+def test_last_public_node_votes_while_it_waits_for_a_crashed_member():
+    simulation, public_host, (crashed_host, running_host) = start_mesh_with_isolated_hosts(4, 2)
+    simulation.stop_process(crashed_host)
+    assert simulation.run_to_epoch(18)
+    core = public_host.process.core
+    simulation.request_leave(public_host)
+    assert simulation.run_until(lambda: core.membership.has_left)
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 16)
+    assert simulation.run_until(lambda: "symmetric NAT" in core.get_status().leave_wait_reason)
+    assert simulation.run_until(lambda: core.services.votes.has_stopped)
+    simulation.set_paused(running_host, True)
+    simulation.advance_time(10)
+    simulation.set_paused(running_host, False)
+    assert simulation.run_until(lambda: not public_host.is_running)
+    assert has_delta(simulation, running_host, simulation.monitor.latest_state.epoch)
+
+
+def test_last_public_node_does_not_wait_for_a_member_that_has_long_been_absent(monkeypatch):
+    monkeypatch.setattr(handover, "MAX_RELAY_WAIT_HOPS", 512)
+    simulation, public_host, (crashed_host,) = start_mesh_with_isolated_hosts(4, 1)
+    timeout_seconds = handover.MAX_RELAY_WAIT_HOPS * public_host.process.core.local.timing.hop_seconds
+    simulation.stop_process(crashed_host)
+    simulation.advance_time(2 * timeout_seconds)
+    assert stop_hosts(simulation, [public_host], timeout_seconds / 2)
+
+
+def test_leaver_that_has_stopped_voting_names_its_departure_as_the_cause_of_the_stall():
+    simulation, public_host, (isolated_host,) = start_mesh_with_isolated_hosts(4, 1)
+    core = public_host.process.core
+    simulation.request_leave(public_host)
+    assert simulation.run_until(lambda: not core.services.votes.may_sign(core.tip.state.epoch + 2))
+    simulation.set_paused(isolated_host, True)
+    assert simulation.run_until(lambda: core.get_status().stall_reason)
+    assert "is leaving" in core.get_status().stall_reason
 
 
 def start_finished_mesh(node_count):

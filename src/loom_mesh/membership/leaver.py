@@ -7,7 +7,7 @@ whether it does. Only the chain releases it, or the reports of the other nodes t
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures
+from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, select_departures, select_public_nodes
 from loom_mesh.chain.records import (
     Departure,
 )
@@ -21,6 +21,11 @@ from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.progress import Progress
 from loom_mesh.overlay.timers import Timers
+
+NO_PUBLIC_NODE_ADVICE = (
+    ". The last public node has left, so this node may not learn that the others leave too; if the whole mesh is "
+    "stopping, a second signal is safe"
+)
 
 
 class TrainingEnded(Effect):
@@ -92,7 +97,8 @@ class Leaver:
         if not self.is_leaving or self.has_left or self._local.state.is_finished:
             return None
         if self._local.progress.get_state() == Progress.PAUSED and self._must_stay():
-            return "it is still registered, and the paused run may need its vote to resume"
+            reason = "it is still registered, and the paused run may need its vote to resume"
+            return reason + NO_PUBLIC_NODE_ADVICE * self._have_public_nodes_left()
         if not self._is_needed_for_quorum():
             return None
         if not (
@@ -100,6 +106,11 @@ class Leaver:
         ):
             return "the chain defers it, since most nodes have just left or members reach no other public node"
         return "the quorum needs its vote until the absent nodes have returned or are evicted"
+
+    def _have_public_nodes_left(self) -> bool:
+        """That releases no leaver: after a mere restart of such a node, the quorum needs those that are registered."""
+        state = self._local.state
+        return select_public_nodes(state.accounts, set(state.registry)).issubset(state.retained_leavers)
 
     def _predict_departure(self) -> DepartureResult:
         state = self._local.state

@@ -252,6 +252,9 @@ class StatusReporter:
     ) -> tuple[str, str]:
         """Return the cause and the advice. Only a delay that depends on no absent node needs no action."""
         state = self.local.state
+        if self._votes.has_stopped:
+            cause = "this node is leaving, and casts no further vote while it hands over its last epochs"
+            return cause, "Let it exit; if the run stays paused, start it again"
         if self.missing_adoption:
             return (
                 f"epoch {state.epoch + 1} adopts the weights of epoch {self.missing_adoption.source_epoch}, which this "
@@ -272,7 +275,9 @@ class StatusReporter:
             return cause, "No action is needed; keep the node running"
         node_count, quorum, epoch = len(state.registry), compute_quorum(len(state.registry)), state.epoch + 1
         if (answering_count := self._count_answering_members(max_silent_seconds)) >= quorum:
-            cause = f"{answering_count} of {node_count} nodes answer, but {quorum} have not agreed on epoch {epoch}"
+            cause = (
+                f"{answering_count} of {node_count} nodes answer, but epoch {epoch} lacks a quorum of {quorum} votes"
+            )
             return cause, _AGGREGATION_ADVICE
         cause = f"{quorum} nodes must be online, of the {node_count} registered, to agree on epoch {epoch}"
         advice = "If enough are online, check `loom status` on each public node, since those collect the votes"

@@ -9,6 +9,7 @@ and hands them over in a final round.
 Epochs that a large part of the registry holds need no queries. The leaver checks that again once it is deregistered.
 
 A member behind a symmetric NAT has no source once the last public node has exited, so that node hands over to it too.
+While such a member is absent, that node postpones its final round, so that the run continues.
 """
 
 import functools
@@ -120,6 +121,7 @@ class Handover:
         self._expected_count = 0  # What `_holder_count` would be if the silent peers of a stalled run had answered.
         self._is_searching = self.is_started = False
         self._departure_time: float | None = None  # Since then, only the handover keeps this node running.
+        self._postponed_seconds = 0.0  # For this long, absent members have postponed the final round.
         self._last_vote_epoch: int | None = None  # Set by the first final round.
         self._has_checked = False  # The current rounds may have released epochs to `_holder_count` holders.
         self.wait_reason: str | None = None
@@ -200,18 +202,23 @@ class Handover:
         has_quorum = holder_count >= compute_quorum(len(state.registry))
         return not has_quorum or self._is_stalled() or bool(self._list_isolated_members())
 
+    def _count_wait_seconds(self) -> float:
+        return 0 if self._departure_time is None else self._outbox.time() - self._departure_time
+
+    def _get_relay_timeout(self) -> float:
+        return MAX_RELAY_WAIT_HOPS * self.local.timing.hop_seconds
+
     def _is_last_relay(self) -> bool:
         """Return whether this node is public, no public node stays, and its wait for the others has not timed out."""
-        timeout = MAX_RELAY_WAIT_HOPS * self.local.timing.hop_seconds
         return (
             self._departure_time is not None
-            and self._outbox.time() <= self._departure_time + timeout
+            and self._count_wait_seconds() <= self._get_relay_timeout() + self._postponed_seconds
             and self._is_public(self.local.key.transport_key)
             and not any(is_public(item.profile.reachability) for item in self._list_staying_accounts())
         )
 
     def _list_isolated_members(self) -> list[bytes]:
-        """Return those that can connect to no node after this one's exit. Missed heartbeats exclude none."""
+        """Return those that can connect to no node after this one's exit."""
         if not self._is_last_relay():
             return []
         entries = self._ledger.state.peer_table.entries
@@ -221,7 +228,27 @@ class Handover:
             if peer in entries
             and not can_connect(entries[peer].reachability, entries[peer].reachability)
             and not (self._successors[peer].is_leaving or (peer in self._earlier_leavers and self._is_silent(peer)))
+            and not self._has_crashed(peer)
         ]
+
+    def _count_missed_heartbeats(self, peer: bytes) -> int:
+        node_id = self._ledger.state.find_node_id(peer)
+        return 0 if node_id is None else self._ledger.state.missed_heartbeats.get(node_id, 0)
+
+    def _has_crashed(self, peer: bytes) -> bool:
+        """Only the duration tells a crash from a suspension. An absence before the departure counts too."""
+        absent_seconds = self._count_missed_heartbeats(peer) * self.local.timing.epoch_seconds
+        return self._is_silent(peer) and max(absent_seconds, self._count_wait_seconds()) > self._get_relay_timeout()
+
+    def _must_postpone_final_round(self, isolated: list[bytes]) -> bool:
+        """The end of this node's votes would halt the run for as long as one of the `isolated` members is absent."""
+        has_absent_member = any(
+            self._is_silent(peer)
+            or (self._count_missed_heartbeats(peer) and not self._successors[peer].has_ever_answered)
+            for peer in isolated
+        )
+        can_postpone = self._last_vote_epoch is None and self._count_wait_seconds() <= self._get_relay_timeout()
+        return has_absent_member and can_postpone and bool(self._find_isolated_gaps(isolated))
 
     def _find_isolated_gaps(self, members: list[bytes]) -> EpochSet:
         """Return the epochs that too few of the isolated `members` hold."""
@@ -272,6 +299,10 @@ class Handover:
                 successor = self._successors[peer]
                 successor.unanswered_time = min(successor.unanswered_time, self._outbox.time())
         self._set_wait_reason(RELAY_REASON)
+
+    def _await_isolated_members(self, members: list[bytes]) -> None:
+        self._send_queries(self._find_isolated_gaps(members), members, min(len(members), replicas.MIN_HOLDER_COUNT))
+        self._set_wait_reason(ISOLATION_REASON)
 
     def _start_final_round(self) -> None:
         if self._last_vote_epoch is None:
@@ -352,11 +383,13 @@ class Handover:
             self._start_round()
         elif candidates and (leavers := self._list_dependent_leavers()):
             self._await_leavers(leavers)
+        elif self._must_postpone_final_round(isolated):
+            self._postponed_seconds = self._count_wait_seconds()
+            self._await_isolated_members(isolated)
         elif (candidates or isolated) and self._needs_final_round():
             self._start_final_round()
-        elif gaps := self._find_isolated_gaps(isolated):
-            self._send_queries(gaps, isolated, min(len(isolated), replicas.MIN_HOLDER_COUNT))
-            self._set_wait_reason(ISOLATION_REASON)
+        elif self._find_isolated_gaps(isolated):
+            self._await_isolated_members(isolated)
         else:
             self._timers.cancel("verify")
             self._outbox.record_event(
