@@ -52,6 +52,26 @@ def test_public_node_that_restarts_during_an_outage_of_the_primary_family_keeps_
     assert founder.endpoint.get_reachability() == combine_levels(PUBLIC, PUBLIC)
 
 
+@pytest.mark.parametrize("is_only_one", [True, False])
+def test_public_node_without_a_primary_route_keeps_its_class_if_no_other_has_both_families(network, is_only_one):
+    founders, _ = start_dual_stack_mesh(network)
+    for founder in founders[: 1 if is_only_one else 2]:
+        network.table.entries[founder.key] = PeerEntry(founder.node_key.public_key, combine_levels(PUBLIC, PUBLIC))
+    founders[0].set_addressing(founders[0].addressing._replace(ipv4_host=None))
+    network.advance_time(120)
+    assert founders[0].endpoint.get_reachability() == combine_levels(PUBLIC if is_only_one else 0, PUBLIC)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each node relies on the other to stay public")
+def test_one_public_node_keeps_its_class_if_all_lose_the_primary_route(network):
+    founders, _ = start_dual_stack_mesh(network)
+    for founder in founders:
+        network.table.entries[founder.key] = PeerEntry(founder.node_key.public_key, combine_levels(PUBLIC, PUBLIC))
+        founder.set_addressing(founder.addressing._replace(ipv4_host=None))
+    network.advance_time(120)
+    assert any(is_public(founder.endpoint.get_reachability()) for founder in founders)
+
+
 def test_member_confirms_the_only_public_address_in_its_family(network):
     founder = network.add_node(PUBLIC, is_founder=True, ipv6_host="2001:db8::1")
     network.founder_addresses[founder.key] = "2001:db8::1", founder.address[1]
