@@ -22,6 +22,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Quick churn; a departure during two crashes; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 1 of 40 seeds remains |
+| Several dual-stack public nodes that lose their primary route all give up their class | `network/test_dual_stack.py` | [Is partial](bugs/restart-during-family-outage.md): the rest needs a rule of the chain |
 | A late lock costs a third view | `consensus/test_refused_messages.py` | [Is open](failed-views.md) |
 | A newcomer from a snapshot runs no task for up to 63 epochs | `node/test_private_state.py` | [Is open](bugs/newcomer-waits-for-offset-window.md) |
 | Proofs after a migration of 4,000 members take 250 epochs | `chain/test_successor.py` | [Was not tried](bugs/migration-open-credit.md) |

@@ -103,6 +103,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A node kept sending from its old address](stale-source-address.md)
 - [Two suspensions were reported as a second process](suspension-as-duplicate-key.md)
 - [Dual-stack meshes used only the founders' address family](unknown-second-family.md)
+- [A restart during an IPv4 outage halted a mixed mesh](restart-during-family-outage.md)
+- [A new default source paused the mesh for 30 s](suppressed-advertised-address.md)
 
 ## Exchange and tasks
 

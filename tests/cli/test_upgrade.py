@@ -208,6 +208,8 @@ def remove_last_block(name):
 def test_two_upgrades_survive_kills_and_the_departure_of_every_founder_with_an_address(mesh, tmp_path):
     first, second = (create_build(tmp_path / str(version), version) for version in (NEXT_PROTOCOL, NEXT_PROTOCOL + 1))
     mesh.create_key("ada", is_public=True)
+    # A sampled audit would end the run with blocks that have no delta, which `remove_last_block` needs.
+    Path("run.toml").write_text(Path("run.toml").read_text() + "audit_fraction = 0\n")
     mesh.run_command("init run.toml ada/member.json")
     mesh.start_nodes("ada")
     mesh.wait_for_log("ada", "credited updates: [1-9]")
