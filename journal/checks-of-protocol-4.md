@@ -10,8 +10,9 @@ Each tester was a model that had written none of the code, and worked for 30 to 
 | The new observer, mirrors and client | `47f3677` or just before | Five faults, three of them regressions. A failed `loom publish` deleted its mirror | An observer's answers on 88 routes under faults; 36 rounds of killed publishers and downloads |
 | Rollback, audits, leavers and credit | `47f3677` | Two leavers that never exited, and a false alarm | Two fault runs of six nodes. It ran no disk snapshot or forger |
 | Halts and the transport, with a record | `aba7ae2` | Two halts and three regressions | 105 epochs and 12,359 requests behind NAT: no fork, rollback or lost credit. One of 582 windows had 110% of the cap |
+| The upgrade steps and the commands | `828eb46` | Members that refuse `latest`, two faults of split detection, two of `loom plan`, and a gap in the steps | The changelog's steps with seven nodes of 0.4.0 and a pip installation; a discarded successor |
 
-The [bugs](bugs/README.md) have an entry for each fix. The fixes that followed the last three checks have had no further tester.
+The [bugs](bugs/README.md) have an entry for each fix. The fixes that followed the last four checks have had no further tester.
 Nearly all scripts of the finds ran once after their fix, not ten times, and about half of their controls ran.
 
 ## 42 real nodes from 0.4.0
@@ -26,6 +27,7 @@ Second readers found no test that became an expected failure. They found these w
 - The test of departures after an era's seed is known now spreads its leavers. With the new run id, the old ones made a group too small, which prescribes another draw.
 - Open tasks may expire 48 blocks later, and two tests that required an alarm for a merge without a verdict are replaced. Both follow the new rules.
 - The last node of a halted run must now stay after its handover.
+- The plans of a run file and of its genesis are compared with an explicit speed if the file states one. They were equal only because both ignored it.
 
 The new run id alone failed twelve tests. These pass again by their draws, without a fix:
 
@@ -35,8 +37,10 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 
 ## Leads
 
-- Two nodes that registered during a successor's first era reported `is_caught_up = false` while they trained at the tip. They cast one vote in 70 epochs: by their events, the delta came
-  after the lock, probably because newcomers have no scheduled parents. A banned node there stays in `syncing`.
+- **Shown twice on real processes, also in 0.4.0, and without a test:** in a healthy mesh of 40 nodes that `daily_traffic_bytes` paces, 13 or 14 members at the tip report `is_caught_up = false`,
+  and answer 503 for `latest`. A node that signs no certificate polls only when its base expires, after up to 16 epochs. `is_tip_current` accepts an observation for four, and witnesses are polled only below 40 nodes.
+  Those nodes hardly vote, because their delta comes after the lock. Probably a late `delta_time` never recovers, since it advances by the mesh's own pace.
+- A banned node stays in `syncing` in a successor. `loom doctor` refuses a deleted invitation file, and `--run-id` does not open a discarded successor. The upgrade steps omit a sign-up pool.
 - One mixed-family campaign seed had six empty blocks in a row. The chain registers a newcomer that reaches no public node, and an invitation from a directory names one address per node.
 - `IgnoreSender` is permanent. No honest trigger is known.
 - A leaver stops following upgrades, and `--hours` has no limit in a paused mesh.

@@ -23,6 +23,8 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 1 of 40 seeds remains |
 | Several dual-stack public nodes that lose their primary route all give up their class | `network/test_dual_stack.py` | [Is partial](bugs/restart-during-family-outage.md): the rest needs a rule of the chain |
+| Leavers behind symmetric NATs stay once the last public node has exited (a regression) | `membership/test_departure_liveness.py` | [Cannot tell that from its restart](bugs/leavers-without-public-node.md) |
+| A full disk on the only public node silences members behind symmetric NATs | `consensus/test_recovery.py` | [Is open](bugs/full-public-node.md) |
 | A late lock costs a third view | `consensus/test_refused_messages.py` | [Is open](failed-views.md) |
 | A newcomer from a snapshot runs no task for up to 63 epochs | `node/test_private_state.py` | [Is open](bugs/newcomer-waits-for-offset-window.md) |
 | Proofs after a migration of 4,000 members take 250 epochs | `chain/test_successor.py` | [Was not tried](bugs/migration-open-credit.md) |

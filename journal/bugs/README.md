@@ -221,6 +221,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A ban lost its node and its reason when the account expired](ban-lost-its-reason.md)
 - [A leaver that the quorum needed exited after a short outage](leaver-timeout-halts-run.md)
 - [`loom invite` issued lines that could not work](unusable-invitations.md)
+- [The last public leaver halted the run while it waited for a crashed member](last-public-leaver-halts-run.md)
+- [Leavers behind symmetric NATs do not exit after the last public node](leavers-without-public-node.md)
 
 ## Credit
 

@@ -10,3 +10,6 @@ Counting every directory was rejected: `~/dev/corpus ~/data/extra.jsonl` would l
 **Cost.** Such a command now gives other shards. `--keep-all-splits` gives the earlier ones.
 
 **Tests.** `tests/cli/test_data_splits.py`.
+
+An independent tester found that this fix missed `test_sft/` as an input, and excluded `~/dev/project` beside `~/training-data`. A directory now counts if its name equals a training split's but for that word.
+A directory `test/` two levels above the inputs, without a training split beside it, is still read, and a file directly in `dev/` is still excluded and listed.

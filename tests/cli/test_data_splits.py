@@ -25,6 +25,7 @@ def list_stored_names(names):
         (["data/train-00000.jsonl"], ["data/test-00000.jsonl", "data/validation-00000.jsonl", "README.md"]),
         (["train/0.jsonl", "load.py"], ["test/0.jsonl", "py/Valid/0.jsonl", "LICENSE.txt"]),
         (["latest.jsonl", "devices.jsonl", "dev/train.jsonl"], ["python_test_0.jsonl", "c4-validation.0.json"]),
+        (["train_sft/0.jsonl"], ["test_sft/0.jsonl"]),
         (["train/pre-training-0.jsonl"], ["test/pre-training-0.jsonl"]),
         (["wiki.train.txt"], ["wiki.test.txt", "wiki.valid.txt", "README.md"]),
         (["README.md", "test/test_x.py", "test/notes.txt", "requirements-dev.txt", "a.jsonl"], []),
@@ -49,6 +50,12 @@ def test_prepare_reads_a_requested_split_with_a_warning(run_loom, arguments, exp
     result = run_loom(f"data prepare {arguments} --output-directory shards")
     assert list_stored_names(names) == expected
     assert f"includes test or validation splits: {Path('corpus/test.jsonl')}" in result.stderr
+
+
+def test_project_under_dev_is_no_split_of_an_unrelated_training_directory(run_loom):
+    create_files(names := ["dev/project/0.jsonl", "training-data/0.jsonl"])
+    run_loom("data prepare corpus/dev/project corpus/training-data --output-directory shards")
+    assert list_stored_names(names) == names
 
 
 def test_init_warns_of_a_split_in_a_directory_source(run_loom):

@@ -145,9 +145,13 @@ def test_staged_nodes_upgrade_and_offline_and_restored_nodes_follow(mesh, tmp_pa
     assert f"install loom-mesh 9.{NEXT_PROTOCOL}" in mesh.run_command("status --data-directory eve")
 
     mesh.stage_release(executable, "ada", "bob", "cyd")
-    mesh.wait_until(lambda: "Ready nodes 3 of 5 needed" in mesh.show_steering("ada"))
-    assert "Not ready dan (node 3), eve (node 4) Staged" in mesh.show_steering("ada")
-    assert f"Staged protocol {NEXT_PROTOCOL} ada (node 0), bob (node 1), cyd (node 2)" in mesh.show_steering("ada")
+    expected = (
+        "Ready nodes 3 of 5 needed",
+        "Not ready dan (node 3), eve (node 4) Staged",
+        f"Staged protocol {NEXT_PROTOCOL} ada (node 0), bob (node 1), cyd (node 2)",
+    )
+    # One output must have all of them. A missed heartbeat makes a node unready between two commands.
+    mesh.wait_until(lambda: all(map(mesh.show_steering("ada").__contains__, expected)))
     mesh.wait_for_credit("cyd", old_run_id)
     mesh.kill_nodes("cyd")
     shutil.copytree("cyd", "backup")

@@ -31,7 +31,8 @@ def list_split_prefixes(input_paths: Sequence[Path]) -> list[list[str]]:
     """Return for each input the names of the directories that can name its split, from the outermost.
 
     A shell expands `corpus/*/*.jsonl`, so directories above an input count too. Projects also have names like `dev`.
-    Therefore a directory counts only beside a training split, or if it holds the input and a split is its whole name.
+    Therefore a directory counts only beside a training split whose name is otherwise the same, or if it holds the input
+    and a split is its whole name.
     """
     paths = [Path(os.path.abspath(path)) for path in input_paths]  # A download cache links to files without names.
     common_parents = set(paths[0].parents) if paths else set()
@@ -41,8 +42,11 @@ def list_split_prefixes(input_paths: Sequence[Path]) -> list[list[str]]:
     def list_own_paths(path: Path) -> list[Path]:
         return [item for item in (*reversed(path.parents), path) if item not in common_parents]
 
-    data_set_directories = {
-        item.parent for path in paths for item in list_own_paths(path) if _TRAINING_NAME.search(item.name)
+    def mask_split_name(path: Path) -> Path:
+        return path.parent / _EVALUATION_NAME.sub("*", _TRAINING_NAME.sub("*", path.name))
+
+    split_patterns = {
+        mask_split_name(item) for path in paths for item in list_own_paths(path) if _TRAINING_NAME.search(item.name)
     }
 
     def list_prefix(path: Path) -> list[str]:
@@ -50,7 +54,7 @@ def list_split_prefixes(input_paths: Sequence[Path]) -> list[list[str]]:
         return [
             item.name
             for item in list_own_paths(directory)
-            if (item != path and item.parent in data_set_directories)
+            if mask_split_name(item) in split_patterns
             or (item == directory and (_EVALUATION_NAME.fullmatch(item.name) or _TRAINING_NAME.fullmatch(item.name)))
         ]
 
