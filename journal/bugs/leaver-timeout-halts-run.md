@@ -17,8 +17,8 @@ messages of the handover show that fewer than three nodes stay, which is the cha
 
 **Cost.** In a run that stays paused, a registered node needs a second signal to stop. Its log and status say why it waits.
 
-An independent tester then found two nodes that never exited. A full disk freezes the tip, whose registry kept the node although it was evicted; a node whose writes fail, or
-whose ledger has removed it, now exits. Founders without a block have nothing to hand over, so they never learnt that the others left too. They exit after the pause, as before.
+An independent tester then found two nodes that never exited. A full disk freezes the tip, whose registry kept the node although it was evicted; it now exits if its ledger
+has removed it, or if its writes fail while the mesh finalizes without it. Failing writes alone were tried first, and seed 36 of the campaign `bare_quorum` then halted. Founders without a block have nothing to hand over, so they never learnt that the others left too. They exit after the pause, as before.
 
 **Open.** A departure that is applied before two crashes among seven nodes show as misses still leaves four of six: `test_departure_at_the_moment_of_two_crashes_keeps_the_quorum`.
 

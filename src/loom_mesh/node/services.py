@@ -145,8 +145,11 @@ class Services:
         self.writer.write_values(effect.values, effect.blobs, effect.on_synced)
 
     def _can_vote(self) -> bool:
-        state = self.ledger.state
-        return not self.writer.is_failing and state.find_node_id(self.local.key.transport_key) in state.registry
+        """A full disk ends this only once a quorum has finalized an epoch that this node could not open."""
+        state, is_left_behind = self.ledger.state, self.ledger.certified_epoch > self.tip.state.epoch + 1
+        if self.writer.is_failing and is_left_behind:
+            return False
+        return state.find_node_id(self.local.key.transport_key) in state.registry
 
     def _handle_storage_error(self, effect: StorageFailed) -> None:
         self.reporter.record_storage_error(effect.error)
