@@ -29,6 +29,8 @@ Second readers found no test that became an expected failure. They found these w
 - The last node of a halted run must now stay after its handover.
 - The plans of a run file and of its genesis are compared with an explicit speed if the file states one. They were equal only because both ignored it.
 
+Three set-ups changed without a second reader: the eclipse test also removes a next leader's early source, one upgrade test samples no audit, and the other reads all of `steer show` from one output.
+
 The new run id alone failed twelve tests. These pass again by their draws, without a fix:
 
 - `test_waiting_joiners_do_not_converge_on_one_node`, `test_retained_inputs_do_not_accumulate`, and the test of forged later certificates, which also passes on six further seeds.

@@ -171,6 +171,11 @@ def test_node_whose_sources_all_eclipse_it_and_whose_heartbeats_are_lost_stays_r
     for node_id in attackers:
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("eclipse",)))
     monkeypatch.setattr(consensus.broadcast._sources, "_draw_backups", lambda _: list(attackers))
+    # As the next leader, the node would add a root as a source, which ends the eclipse.
+    update_sources = consensus.broadcast._sources.handle_finalization
+    monkeypatch.setattr(
+        consensus.broadcast._sources, "handle_finalization", lambda local, trees, _: update_sources(local, trees, ())
+    )
     list_sources = RelayTree.list_sources
     monkeypatch.setattr(
         RelayTree,
