@@ -435,7 +435,7 @@ def test_last_tip_is_evaluated_if_it_arrives_during_an_evaluation(create_stored_
 
 
 def test_estimate_keeps_the_loss_recent_while_an_evaluation_is_overdue(create_stored_chain, monkeypatch):
-    chain, may_finish = create_stored_chain(), threading.Event()
+    chain, has_started, permits = create_stored_chain(), threading.Event(), threading.Semaphore(0)
     probe_count = monitor.PROBE_TOKEN_COUNT // chain.genesis.config.model.sequence_length
     monkeypatch.setattr(monitor, "PROBE_INTERVAL_EPOCHS", 1)
 
@@ -443,21 +443,24 @@ def test_estimate_keeps_the_loss_recent_while_an_evaluation_is_overdue(create_st
         loss = 4.0 if weights is chain.tips[0].checkpoint else 3.75
         if sequence_count == probe_count:
             return loss + 0.125  # The error of the small sample.
-        assert may_finish.wait(60)
+        has_started.set()
+        assert permits.acquire(timeout=120)  # One permit ends one evaluation, so each description below persists.
         return loss
 
     async def wait_for_description(follower, expected):
-        async with asyncio.timeout(30):
+        async with asyncio.timeout(60):
             while describe_loss(follower.get_status().training) != expected:
                 await asyncio.sleep(0.01)
 
     async def follow_chain():
         async with Monitor(chain, chain.learner).follow_tip(1) as follower:
-            await asyncio.sleep(0.2)  # The evaluation of epoch 0 starts, and blocks.
+            assert await asyncio.to_thread(has_started.wait, 60)  # The evaluation of epoch 0.
             chain.append_epoch()
             await wait_for_description(follower, "about 3.88 at epoch 1")
-            may_finish.set()
+            permits.release()
             await wait_for_description(follower, "about 3.75 at epoch 1 (4.000 at epoch 0)")
+            permits.release()
+            await wait_for_description(follower, "3.750 at epoch 1")
 
     monkeypatch.setattr(chain.learner, "get_weights", lambda checkpoint: checkpoint)
     monkeypatch.setattr(chain.learner, "compute_validation_loss", compute_loss)
