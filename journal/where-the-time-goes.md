@@ -174,3 +174,8 @@ The uplinks are 60% full, so bytes are now the first obstacle.
 Calculated from the same run. Churn grows with the registry, and every node receives every operation. Joins, departures and presences took 1.5 kB of a body, and receipts and proofs 1.8 kB.
 With 2.5 times as many nodes, a node would send 11 to 20 kB of operations an epoch, and receive as much. A certificate would grow from 0.6 to 1.35 kB, which adds 2.5 s to each broadcast. The stand-in's cap
 cannot carry that. The cap of the 1.3B model is 1,300 times larger, and there the node's CPU time comes first: about 40% of it [grows with the registry](node-cpu.md).
+
+## Protocol 4
+
+**The question for many machines.** 4,000 processes do not fit the memory of one. Where does an epoch's time go under protocol 4, once churn has filled the bodies? Which changes shorten it at that size?
+Does a whole run of 512 keep every promise, and what is its `S`? One machine would need over an hour for it.
