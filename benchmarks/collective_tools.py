@@ -33,13 +33,12 @@ from loom_mesh.chain.records import (
     Certificate,
     Departure,
     Identity,
-    Join,
     Kind,
     LedgerEntry,
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message, prove_transport_key
+from loom_mesh.chain.signing import build_operation_message, build_vote_message, create_unsigned_join
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.invitation_line import InvitationLine
@@ -103,7 +102,7 @@ class SyntheticRun:
         self.records.append(create_record(line, f"person {epoch}"))
         identity = Identity(key.public_key, key.transport_key, f"newcomer{epoch}")
         proof = invitation.sign_identity(run_id, identity)
-        join = prove_transport_key(Join(identity, invitation.admission, b"", epoch=epoch, invitation=proof), key)
+        join = replace(create_unsigned_join(key, identity.name, invitation.admission, epoch), invitation=proof)
         leaver = self.random.randrange(len(assignment.registry))
         aggregate = self.aggregate_votes(Topic(Kind.LEAVE, assignment.epoch), b"", assignment.registry, [leaver])
         signature = key.sign_message(build_operation_message(run_id, join))

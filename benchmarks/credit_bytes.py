@@ -27,7 +27,7 @@ def print_operations(simulation):
         for operation in block.entry.body:
             if isinstance(operation, Receipt | LateProof):
                 is_proof = isinstance(operation, LateProof)
-                kind = "proofs" if is_proof else "first receipts" if operation.key else "further receipts"
+                kind = "proofs" if is_proof else "first receipts" if operation.attestation else "further receipts"
                 counts[kind] += 1
                 byte_counts[kind] += len(msgspec.msgpack.encode(operation))
     for kind, count in sorted(counts.items()):

@@ -16,7 +16,7 @@ from loom_mesh.audit.light_client import LightClient
 from loom_mesh.chain.admission import build_admission_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import RunConfig
-from loom_mesh.chain.credit import build_receipt_message, get_period_topic
+from loom_mesh.chain.credit import get_period_topic, sign_receipt
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import (
@@ -26,7 +26,6 @@ from loom_mesh.chain.records import (
     Block,
     Certificate,
     Identity,
-    Join,
     Kind,
     LedgerEntry,
     Presence,
@@ -36,12 +35,12 @@ from loom_mesh.chain.records import (
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message, prove_transport_key
+from loom_mesh.chain.signing import build_operation_message, build_vote_message, create_unsigned_join
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
+from loom_mesh.crypto.keys import NodeKey, derive_update_key
 from loom_mesh.crypto.signatures import BLS, decode_public_key
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.sync.compression import compress_blob
@@ -76,7 +75,7 @@ class SyntheticChain:
             key = self.keys[node_id] = NodeKey(hash_values("node", node_id))
             identity = Identity(key.public_key, key.transport_key, f"node{node_id}")
             admission = self.admission_key.sign_message(build_admission_message(self.genesis.run_id, identity))
-            join = prove_transport_key(Join(identity, admission, b"", epoch=epoch), key)
+            join = create_unsigned_join(key, identity.name, admission, epoch)
             yield self.sign_operation(join, key.sign_message)
         for node_id in self.random.sample(state.registry, presence_count):
             yield self.sign_operation(Presence(node_id, epoch, b""), self.keys[node_id].sign_message)
@@ -84,10 +83,8 @@ class SyntheticChain:
             key = derive_update_key(secret := hash_values("period", epoch, period.group))
             attestation = self.aggregate_votes(get_period_topic(period), key, period.attesters, period.threshold)
             tally = Tally(encode_mask(2 ** len(period.members) - 1))
-            receipt = Receipt(period.last_epoch, period.group, tally, b"", key, attestation)
-            yield replace(
-                receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt))
-            )
+            receipt = Receipt(period.last_epoch, period.group, tally, b"", attestation)
+            yield sign_receipt(self.genesis.run_id, receipt, secret)
         for assignment in (merged.assignment for merged in state.recent[-1:]):
             topic, registry = Topic(Kind.HEARTBEAT, epoch), assignment.registry
             yield Attendance(epoch, self.aggregate_votes(topic, b"", registry, len(registry) * 9 // 10))

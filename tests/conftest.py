@@ -9,7 +9,6 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
@@ -21,10 +20,10 @@ from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest, compute_weights_root, create_commitment, create_task
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.credit import (
-    build_receipt_message,
     create_missing_commitments,
     derive_period_secret,
     get_period_topic,
+    sign_receipt,
 )
 from loom_mesh.chain.genesis import create_genesis, create_member
 from loom_mesh.chain.parts import ABSENT_LEAF, build_result
@@ -45,7 +44,7 @@ from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
-from loom_mesh.crypto.keys import NodeKey, derive_update_key, sign_with_update
+from loom_mesh.crypto.keys import NodeKey, derive_update_key
 from loom_mesh.crypto.merkle import build_merkle_tree
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.model_config import MODEL_PRESETS
@@ -172,8 +171,8 @@ class StoredChain:
         message = build_vote_message(self.genesis.run_id, get_period_topic(period), key + commitments)
         votes = [self.keys[node_id].sign_message(message) for node_id in period.members]
         attestation = Aggregate(bitmap, self.archive.rules.scheme.combine_signatures(votes))
-        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", key + commitments, attestation)
-        return replace(receipt, signature=sign_with_update(secret, build_receipt_message(self.genesis.run_id, receipt)))
+        receipt = Receipt(period.last_epoch, period.group, Tally(bitmap), b"", attestation, commitments)
+        return sign_receipt(self.genesis.run_id, receipt, secret)
 
     def _certify_block(self, manifest, weights_root, body):
         state, run_id, epoch = self.tip.state, self.genesis.run_id, self.tip.state.epoch + 1

@@ -60,8 +60,8 @@ def test_credits_warns_until_the_source_has_the_proof_of_each_member(create_stor
 
 def test_requests_verify_late_proofs_only_once_they_change(create_stored_chain, start_api, monkeypatch):
     chain, proof = finish_chain(create_stored_chain, monkeypatch)
-    url, verify_signature = start_api(chain), Mock(wraps=result_proofs.verify_update_signature)
-    monkeypatch.setattr(result_proofs, "verify_update_signature", verify_signature)
+    url, verify_signature = start_api(chain), Mock(wraps=result_proofs.recover_public_key)
+    monkeypatch.setattr(result_proofs, "recover_public_key", verify_signature)
     assert fetch_json(url, "/v1/credits", CreditsView).nodes[0].credit == 0
     chain.archive.write_values({LATE_PROOFS_KEY: [proof]})
     for _ in range(3):

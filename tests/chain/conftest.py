@@ -17,7 +17,6 @@ from loom_mesh.chain.records import (
     Certificate,
     Departure,
     Identity,
-    Join,
     Kind,
     LedgerEntry,
     Presence,
@@ -26,7 +25,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message, prove_transport_key
+from loom_mesh.chain.signing import build_operation_message, build_vote_message, create_unsigned_join
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
@@ -52,8 +51,6 @@ class ChainBuilder:
 
     def sign_operation(self, operation, key=None):
         key = key or self.keys[operation.node_id]
-        if isinstance(operation, Join) and not operation.transport_signature:
-            operation = prove_transport_key(operation, key)
         return replace(operation, signature=key.sign_message(build_operation_message(self.genesis.run_id, operation)))
 
     def create_certificate(self, topic, digest, committee, signers, task_id=b""):
@@ -66,7 +63,7 @@ class ChainBuilder:
         key, run_id = self.create_key(name), self.genesis.run_id
         identity = Identity(key.public_key, key.transport_key, str(name))
         ticket = create_ticket(run_id, admission_key or self.admission_key, identity, 0, run_id)
-        return self.sign_operation(Join(identity, ticket.admission, b"", epoch=self.state.epoch), key)
+        return self.sign_operation(create_unsigned_join(key, str(name), ticket.admission, self.state.epoch), key)
 
     def create_presence(self, node_id, **profile):
         return self.sign_operation(Presence(node_id, self.state.epoch, b"", Profile(**profile)))

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from loom_mesh.chain import credit
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.credit import build_receipt_message, create_missing_commitments, create_tally, get_period_topic
+from loom_mesh.chain.credit import create_missing_commitments, create_tally, get_period_topic, sign_receipt
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import (
     Equivocation,
@@ -21,7 +21,7 @@ from loom_mesh.chain.records import (
     hash_statement,
 )
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.crypto.keys import derive_update_key, sign_with_update
+from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.membership.pool import sort_by_priority
 from tests.chain.test_successor import steer_chain
 
@@ -33,8 +33,8 @@ def create_receipt(chain, period, member_mask, missing_signer_count=0, secret=by
     hashes = {epoch: chain.get_change_hash(epoch, period.group) for epoch in period.epochs}
     commitments, tally = create_missing_commitments(period, hashes), Tally(encode_mask(member_mask))
     certificate = chain.create_certificate(get_period_topic(period), key + commitments, period.attesters, signers)
-    receipt = Receipt(period.last_epoch, period.group, tally, b"", key + commitments, certificate.aggregate)
-    return replace(receipt, signature=sign_with_update(secret, build_receipt_message(chain.genesis.run_id, receipt)))
+    receipt = Receipt(period.last_epoch, period.group, tally, b"", certificate.aggregate, commitments)
+    return sign_receipt(chain.genesis.run_id, receipt, secret)
 
 
 def create_equivocation(chain, topic, digests):
@@ -90,12 +90,14 @@ def test_receipt_needs_the_secret_that_its_group_attested(chain):
     assert not any(map(chain.is_accepted, invalid_receipts))
     assert sum(chain.append_block(receipt).credits) == 1
     assert not chain.is_accepted(other)
-    assert chain.is_accepted(replace(create_receipt(chain, period, 0b10), key=b"", attestation=None))
+    further = replace(create_receipt(chain, period, 0b10), attestation=None)
+    assert chain.is_accepted(further) and chain.is_accepted(sign_receipt(chain.genesis.run_id, further, bytes(32)))
+    assert not chain.is_accepted(sign_receipt(chain.genesis.run_id, further, bytes(range(32))))
 
 
 def sign_tally(chain, period, tally):
     receipt = replace(create_receipt(chain, period, 0), tally=tally)
-    return replace(receipt, signature=sign_with_update(bytes(32), build_receipt_message(chain.genesis.run_id, receipt)))
+    return sign_receipt(chain.genesis.run_id, receipt, bytes(32))
 
 
 @pytest.fixture

@@ -5,10 +5,10 @@ from loom_mesh.audit.summaries import list_credits
 from loom_mesh.chain.absence import EVICTION_LEADER_COUNT, EVICTION_MISS_COUNT, list_witnesses
 from loom_mesh.chain.admission import create_invitation
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.records import Absence, build_possession_message, hash_public_key
+from loom_mesh.chain.records import Absence, build_transport_message, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS, MIN_REGISTRY_SIZE
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Ban
-from loom_mesh.crypto.xeddsa import sign_with_transport_key
+from loom_mesh.crypto.schnorr import create_recoverable_signature, derive_transport_scalar
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
 
 
@@ -50,13 +50,14 @@ def test_join_with_a_known_key_is_skipped_in_the_same_block_and_in_later_ones(cr
     parent, join, other = chain.state, chain.create_join("joiner"), chain.create_join("other")
     duplicates = []
     for index, (original, donor) in enumerate([(join, other), (other, join)]):
-        identity = replace(original.identity, transport_key=donor.identity.transport_key)
+        scalar = derive_transport_scalar(chain.create_key(donor.name).transport_secret)
+        signature = create_recoverable_signature(scalar, build_transport_message(original.public_key))
+        duplicate = replace(original, transport_signature=signature)
+        identity = duplicate.identity
+        assert identity.transport_key == donor.identity.transport_key
         invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes([index]) * 32, 9)
         proof = invitation.sign_identity(chain.genesis.run_id, identity)
-        duplicate = replace(original, identity=identity, admission=invitation.admission, invitation=proof)
-        secret = chain.create_key(donor.identity.name).transport_secret
-        signature = sign_with_transport_key(secret, build_possession_message(identity))
-        duplicate = replace(duplicate, transport_signature=signature)
+        duplicate = replace(duplicate, admission=invitation.admission, invitation=proof)
         duplicates.append(chain.sign_operation(duplicate, chain.create_key(identity.name)))
     assert all(map(chain.is_accepted, duplicates))
     state, transport_key = chain.append_block(join, *duplicates), join.identity.transport_key
@@ -78,7 +79,7 @@ def test_invitation_admits_one_key_until_it_expires(chain):
 def test_relay_cannot_use_the_invitation_in_a_join_for_its_own_key(chain):
     invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes(32), expiry_epoch=2)
     join = create_invited_join(chain, "volunteer", invitation)
-    stolen = replace(join, identity=chain.create_join("relay").identity)
+    stolen = replace(chain.create_join("relay"), admission=join.admission, invitation=join.invitation)
     assert not chain.is_accepted(chain.sign_operation(stolen, chain.create_key("relay")))
     assert not chain.is_accepted(create_invited_join(chain, "volunteer", replace(invitation, expiry_epoch=3)))
 

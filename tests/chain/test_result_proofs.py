@@ -123,7 +123,7 @@ def test_first_receipt_supplies_the_commitment_of_an_omitted_task(create_chain, 
     period = find_period(chain.append_block().credit_periods, 0, omitted_epoch + 1)
     receipt, proof = create_receipt(chain, period, 0b10), create_proof(chain, period.members[0], omitted_epoch)
     assert not chain.is_accepted(proof)
-    assert not any(chain.is_accepted(replace(receipt, key=receipt.key[:32] + item)) for item in (b"", bytes(6)))
+    assert not any(chain.is_accepted(replace(receipt, commitments=item)) for item in (b"", bytes(6)))
     chain.append_block(receipt)
     append_blocks(chain, 30)
     assert chain.append_block(proof).credits[period.members[0]] == omitted_epoch

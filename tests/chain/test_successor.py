@@ -15,13 +15,12 @@ from loom_mesh.chain.records import (
     KEY_HASH_BYTES,
     Authority,
     ChangeTraining,
-    Identity,
-    Join,
     LateProof,
     RemoveKey,
     Steering,
     hash_public_key,
 )
+from loom_mesh.chain.signing import create_unsigned_join
 from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
@@ -235,7 +234,7 @@ def test_random_steering_churn_and_migrations_follow_the_model(create_chain, see
             elif action == "return" and (key := generator.choice(admitted)) in chain.keys:
                 operations.append(chain.create_presence(chain.keys.index(key)))
             elif action == "return":
-                join = Join(Identity(key.public_key, key.transport_key, ""), b"", b"", epoch=state.epoch)
+                join = create_unsigned_join(key, "", b"", state.epoch)
                 operations.append(chain.sign_operation(join, key))
                 assert chain.is_accepted(operations[0])
                 chain.keys.append(key)

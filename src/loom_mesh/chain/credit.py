@@ -31,7 +31,14 @@ from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.thresholds import MAX_ATTESTER_COUNT
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import derive_update_key, verify_update_signature
+from loom_mesh.crypto.keys import derive_update_key
+from loom_mesh.crypto.schnorr import (
+    create_recoverable_signature,
+    create_short_signature,
+    derive_update_scalar,
+    recover_public_key,
+    verify_schnorr_signature,
+)
 
 RECEIPTS_PER_BLOCK = 2
 RECEIPTS_PER_IDLE_BLOCK = 4
@@ -39,7 +46,6 @@ CLAIMS_PER_EPOCH = 16  # A larger group spreads its claims over several epochs.
 RECEIPT_DELAY_EPOCHS = 3  # From the last claim to the block with the receipt.
 MAX_ATTEMPT_COUNT = 5  # Each attempt has other collectors.
 PROOF_ATTEMPT = 2  # From this attempt on, members also submit a `LateProof`.
-PERIOD_KEY_BYTES = 32
 MAX_OMITTED_EPOCHS = 8  # A period reaches back over this many epochs whose updates their blocks omitted.
 
 
@@ -155,7 +161,7 @@ def derive_period_secret(period: CreditPeriod, change_hashes: Mapping[int, bytes
 
 
 def create_missing_commitments(period: CreditPeriod, change_hashes: Mapping[int, bytes]) -> bytes:
-    """Return those that follow the key in `Receipt.key`. `change_hashes` is by epoch."""
+    """Return those of a first receipt. `change_hashes` is by epoch."""
     return b"".join(
         hash_update_key(create_commitment_salt(epoch, period.group), derive_update_key(change_hashes[epoch]))
         for epoch in period.uncommitted_epochs
@@ -164,8 +170,8 @@ def create_missing_commitments(period: CreditPeriod, change_hashes: Mapping[int,
 
 def split_commitments(period: CreditPeriod, receipt: Receipt) -> dict[int, bytes]:
     """Return those of a valid first receipt, by epoch."""
-    starts = range(PERIOD_KEY_BYTES, len(receipt.key), KEY_COMMITMENT_BYTES)
-    commitments = (receipt.key[start : start + KEY_COMMITMENT_BYTES] for start in starts)
+    starts = range(0, len(receipt.commitments), KEY_COMMITMENT_BYTES)
+    commitments = (receipt.commitments[start : start + KEY_COMMITMENT_BYTES] for start in starts)
     return dict(zip(period.uncommitted_epochs, commitments, strict=True))
 
 
@@ -175,6 +181,13 @@ def get_period_topic(period: CreditPeriod) -> Topic:
 
 def build_receipt_message(run_id: bytes, receipt: Receipt) -> bytes:
     return hash_values("receipt", run_id, receipt.last_epoch, receipt.group, receipt.tally)
+
+
+def sign_receipt(run_id: bytes, receipt: Receipt, secret: bytes) -> Receipt:
+    """The chain knows the period's key unless `receipt` carries its attestation."""
+    create_signature = create_recoverable_signature if receipt.attestation else create_short_signature
+    signature = create_signature(derive_update_scalar(secret), build_receipt_message(run_id, receipt))
+    return replace(receipt, signature=signature)
 
 
 def create_tally(period: CreditPeriod, epoch_masks: Mapping[int, int]) -> Tally:
@@ -216,7 +229,7 @@ def _is_padded(period: CreditPeriod, receipt: Receipt) -> bool:
         or not all(start < stop <= len(period.epochs) for start, stop, *_ in tally.ranges)
         or any(index >= member_count for item in tally.ranges for index in item[2:])
         or len(signers) > MAX_ATTESTER_COUNT // 8
-        or len(receipt.key) not in (0, PERIOD_KEY_BYTES + KEY_COMMITMENT_BYTES * period.uncommitted_mask.bit_count())
+        or len(receipt.commitments) != bool(signers) * KEY_COMMITMENT_BYTES * period.uncommitted_mask.bit_count()
     )
 
 
@@ -245,17 +258,15 @@ def find_period(periods: Iterable[CreditPeriod], group: int, last_epoch: int) ->
 
 def apply_receipt(verifier: Verifier, period: CreditPeriod, receipt: Receipt) -> CreditPeriod | None:
     """Return None if `receipt` is invalid or credits nothing new."""
-    key, credited = period.key or receipt.key[:PERIOD_KEY_BYTES], add_tally(period, receipt)
-    message = build_receipt_message(verifier.run_id, receipt)
-    if credited == period.credited or not verify_update_signature(key, message, receipt.signature):
+    if (credited := add_tally(period, receipt)) == period.credited:
         return None
-    is_attested = period.key or (
-        receipt.attestation
-        and verifier.verify_certificate(
-            Certificate(get_period_topic(period), receipt.key, receipt.attestation), period.attesters, period.threshold
-        )
-    )
-    return replace(period, key=key, credited=credited) if is_attested else None
+    key, message, is_valid = period.key, build_receipt_message(verifier.run_id, receipt), False
+    if key:
+        is_valid = verify_schnorr_signature(key, message, receipt.signature)
+    elif receipt.attestation and (key := recover_public_key(message, receipt.signature)):
+        certificate = Certificate(get_period_topic(period), key + receipt.commitments, receipt.attestation)
+        is_valid = verifier.verify_certificate(certificate, period.attesters, period.threshold)
+    return replace(period, key=key, credited=credited) if is_valid else None
 
 
 def list_attested_periods(parent: ChainState, state: ChainState) -> list[CreditPeriod]:

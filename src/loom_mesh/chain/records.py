@@ -11,6 +11,7 @@ from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.config import TaskSeconds
 from loom_mesh.chain.reachability import PUBLIC, Reachability
 from loom_mesh.crypto.hashing import hash_bytes, hash_values
+from loom_mesh.crypto.schnorr import recover_transport_key
 from loom_mesh.learning.data.config import DataConfig
 
 MAX_BITMAP_BYTES = 4096
@@ -34,6 +35,8 @@ OptionalDigest: TypeAlias = Annotated[bytes, Meta(max_length=32)]
 Signature: TypeAlias = Annotated[bytes, Meta(min_length=48, max_length=48)]
 OptionalSignature: TypeAlias = Annotated[bytes, Meta(max_length=48)]
 Ed25519Signature: TypeAlias = Annotated[bytes, Meta(max_length=64)]
+SchnorrSignature: TypeAlias = Annotated[bytes, Meta(max_length=64)]  # See `crypto.schnorr`.
+NodeName: TypeAlias = Annotated[str, Meta(max_length=32)]
 KeyHash: TypeAlias = Annotated[bytes, Meta(min_length=KEY_HASH_BYTES, max_length=KEY_HASH_BYTES)]
 EpochMask: TypeAlias = Annotated[
     int, Meta(ge=0, lt=2**MAX_PERIOD_EPOCHS)
@@ -58,7 +61,7 @@ class Record(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
 class Identity(Record, frozen=True):
     public_key: PublicKey
     transport_key: Digest
-    name: Annotated[str, Meta(max_length=32)]
+    name: NodeName
 
 
 class Profile(Record, frozen=True):
@@ -158,14 +161,21 @@ class InvitationProof(Record, frozen=True):
 
 
 class Join(Record, frozen=True, tag=0):
-    identity: Identity
+    public_key: PublicKey
+    name: NodeName
+    transport_signature: SchnorrSignature  # It yields the transport key, so no joiner can take that of another.
     admission: OptionalSignature  # Over the identity or the invitation. An expired account needs none.
     signature: Signature  # By the joiner, over all other fields. It also proves possession of the key.
     profile: Profile = Profile()
     nonce: RecoveryNonce = b""  # From a node without a vote log. A block that holds it is newer than that loss.
     epoch: Index = 0  # The latest that the joiner knew. The Join expires, so that nobody can replay it.
     invitation: InvitationProof | None = None
-    transport_signature: Ed25519Signature = b""  # Over the identity, so that no joiner takes another's transport key.
+
+    @property
+    def identity(self) -> Identity:
+        """Its `transport_key` is empty if `transport_signature` is malformed."""
+        transport_key = recover_transport_key(build_transport_message(self.public_key), self.transport_signature)
+        return Identity(self.public_key, transport_key, self.name)
 
 
 class Presence(Record, frozen=True, tag=1):
@@ -208,17 +218,16 @@ class Tally(Record, frozen=True):
     ranges: Annotated[tuple[EpochRange, ...], Meta(max_length=MAX_TALLY_LENGTH)] = ()
 
 
-class Receipt(Record, frozen=True, tag=3):
+class Receipt(Record, frozen=True, tag=3, omit_defaults=True):
     """A collector lists the members that proved to it which updates of a credit period they computed."""
 
     last_epoch: Index
     group: Index
     tally: Tally
-    signature: Ed25519Signature  # Under the period's key.
-    # Only the first receipt of a period needs the key and its attestation. The commitments of the period's
-    # `uncommitted_epochs` follow the key, since a field of their own would lengthen every receipt.
-    key: Annotated[bytes, Meta(max_length=32 + MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
+    signature: SchnorrSignature  # Under the period's key, which that of a first receipt yields.
+    # Only the first receipt has these. The attestation covers the key and the commitments of `uncommitted_epochs`.
     attestation: Aggregate | None = None
+    commitments: Annotated[bytes, Meta(max_length=MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
 
 
 class OpenTasks(Record, frozen=True):
@@ -238,8 +247,8 @@ class LateProof(Record, frozen=True, tag=62):
     key_hash: KeyHash
     epoch: Index
     group: Index
-    key: Digest
-    signature: Ed25519Signature
+    key: OptionalDigest  # Empty, since `signature` yields it. A proof of genesis 4 or 5 has it, and Ed25519.
+    signature: SchnorrSignature
 
 
 class Equivocation(Record, frozen=True, tag=4):
@@ -438,6 +447,10 @@ class BlockContent(NamedTuple):
     block: Block
     body: Body
     manifest: Manifest
+
+
+def build_transport_message(public_key: bytes) -> bytes:
+    return hash_values("transport key of", public_key)
 
 
 def build_possession_message(identity: Identity, join_digest: bytes = b"") -> bytes:

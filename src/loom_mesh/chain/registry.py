@@ -26,7 +26,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_public_key,
 )
-from loom_mesh.chain.signing import Verifier, build_operation_message, has_proven_transport_key, hash_join
+from loom_mesh.chain.signing import Verifier, build_operation_message, hash_join
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Ban, ChainState, Offence
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -89,9 +89,9 @@ class RegistryEditor:
             self._can_register(join.profile)
             and self._is_current(join)
             and not state.has_public_key(identity.public_key)
+            and identity.transport_key
             and state.find_node_id(identity.transport_key) is None
             and keys.isdisjoint(self._joined_keys)
-            and has_proven_transport_key(join)
             and (not expired.is_banned if expired else self._is_admitted(join))
             and scheme.verify_signature(
                 [identity.public_key], build_operation_message(self._genesis.run_id, join), join.signature

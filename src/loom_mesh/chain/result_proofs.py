@@ -29,6 +29,7 @@ from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import verify_update_signature
+from loom_mesh.crypto.schnorr import recover_public_key
 
 
 def lacks_commitment(state: ChainState, epoch: int, group: int) -> bool:
@@ -66,15 +67,24 @@ def build_late_proof_message(key_hash: bytes) -> bytes:
     return hash_values("late proof", key_hash)
 
 
+def recover_update_key(proof: LateProof) -> bytes:
+    """Return the key under which `proof` is signed, or empty bytes."""
+    message = build_late_proof_message(proof.key_hash)
+    if proof.key:
+        return proof.key if verify_update_signature(proof.key, message, proof.signature) else b""
+    return recover_public_key(message, proof.signature)
+
+
 def opens_commitment(proof: LateProof, row: OpenTasks) -> bool:
     if row.group != proof.group or proof.epoch not in get_window(row):
         return False
-    salt = create_commitment_salt(proof.epoch, proof.group)
-    return read_commitments(row).get(proof.epoch) == hash_update_key(salt, proof.key)
+    if not ((commitment := read_commitments(row).get(proof.epoch)) and (key := recover_update_key(proof))):
+        return False
+    return commitment == hash_update_key(create_commitment_salt(proof.epoch, proof.group), key)
 
 
 def count_visits(state: ChainState, proof: LateProof) -> int:
-    """Return how many visits count towards the expiry of the tasks that `proof` covers. Its signature is ignored."""
+    """Return how many visits count towards the expiry of the tasks that `proof` covers."""
     key_hash = proof.key_hash
     rows = (row for row in state.open_tasks if key_hash in row.visit_counts and opens_commitment(proof, row))
     covered = (row for row in rows if any(epoch <= proof.epoch for epoch in list_owned_epochs(row, key_hash)))
@@ -114,8 +124,6 @@ def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[
 def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
     """Return `state` without the open tasks that `proof` covers, and their count, or None if it credits nothing."""
     results = (_apply_to_row(state, proof, row) for row in state.open_tasks if opens_commitment(proof, row))
-    result = next((item for item in results if item[1]), None)
-    message = build_late_proof_message(proof.key_hash)
-    if not (result and verify_update_signature(proof.key, message, proof.signature)):
+    if (result := next((item for item in results if item[1]), None)) is None:
         return None
     return (delay_expiry(result[0]), result[1]) if is_proof_expiring(state, proof) else result

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.credit import (
-    build_receipt_message,
     count_claim_epochs,
     create_missing_commitments,
     create_tally,
@@ -20,13 +19,14 @@ from loom_mesh.chain.credit import (
     find_period,
     get_period_topic,
     locate_attempt,
+    sign_receipt,
 )
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import Aggregate, Receipt
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.task_sizes import count_pacing_members
 from loom_mesh.crypto.hashing import hash_values
-from loom_mesh.crypto.keys import derive_update_key, sign_with_update
+from loom_mesh.crypto.keys import derive_update_key
 from loom_mesh.network.messages import CLAIM_PROOF_BYTES, Claim
 from loom_mesh.overlay.local_state import LocalState
 
@@ -219,9 +219,8 @@ def _build_receipt(
     attestation = None if period.key else _aggregate_votes(local, period, collection, key + commitments)
     if not (attestation or period.key == key):
         return None
-    fields = period.last_epoch, period.group, create_tally(period, masks)
-    signature = sign_with_update(secret, build_receipt_message(local.run_id, Receipt(*fields, b"")))
-    return Receipt(*fields, signature, key + commitments if attestation else b"", attestation)
+    receipt = Receipt(period.last_epoch, period.group, create_tally(period, masks), b"", attestation, commitments)
+    return sign_receipt(local.run_id, receipt, secret)
 
 
 def _aggregate_votes(

@@ -186,7 +186,7 @@ def _select_urgent_proofs(state: ChainState, operations: Iterable[Operation]) ->
 
 def _select_urgent_joins(state: ChainState, operations: Iterable[Operation]) -> list[Join]:
     """Return the oldest that no block has applied, one of each key."""
-    joins = {item.identity.public_key: item for item in operations if isinstance(item, Join)}
+    joins = {item.public_key: item for item in operations if isinstance(item, Join)}
     pending = (join for public_key, join in joins.items() if not state.has_public_key(public_key))
     return heapq.nsmallest(max(1, len(state.registry) // NODES_PER_URGENT_JOIN), pending, key=lambda join: join.epoch)
 

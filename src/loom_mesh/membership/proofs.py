@@ -1,5 +1,6 @@
 """Proves this node's results to the chain itself, if receipts have failed or the node cannot wait for them."""
 
+import functools
 from collections.abc import Container, Iterator, Mapping
 
 from loom_mesh.chain.credit import (
@@ -21,7 +22,7 @@ from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
 from loom_mesh.chain.result_proofs import build_late_proof_message, is_proof_expiring, opens_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
-from loom_mesh.crypto.keys import derive_update_key, sign_with_update
+from loom_mesh.crypto.schnorr import create_recoverable_signature, derive_update_scalar
 from loom_mesh.membership.claims import TaskResult, list_collectors
 from loom_mesh.overlay.local_state import LocalState
 
@@ -61,9 +62,12 @@ class ProofSchedule:
         return [proof for proof in proofs if is_proof_expiring(state, proof)]
 
 
+@functools.lru_cache(maxsize=64)  # A node lists its due proofs several times per epoch.
 def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
-    signature = sign_with_update(result.change_hash, build_late_proof_message(key_hash))
-    return LateProof(key_hash, epoch, result.group, derive_update_key(result.change_hash), signature)
+    signature = create_recoverable_signature(
+        derive_update_scalar(result.change_hash), build_late_proof_message(key_hash)
+    )
+    return LateProof(key_hash, epoch, result.group, b"", signature)
 
 
 def _iterate_secrets(results: Mapping[int, TaskResult], row: OpenTasks, epoch: int) -> Iterator[bytes]:

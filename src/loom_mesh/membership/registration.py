@@ -21,7 +21,7 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
-from loom_mesh.chain.signing import prove_transport_key
+from loom_mesh.chain.signing import create_unsigned_join
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.witnesses import expects_reports
@@ -72,10 +72,10 @@ def create_registration(
     if node_id in state.banned or (needs_history and profile.lacks_history):
         return None
     if node_id is None:
-        identity = Identity(key.public_key, key.transport_key, name)
         admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
-        join = Join(identity, admission, b"", profile, nonce, state.epoch, invitation)
-        return Registration(local.sign_operation(prove_transport_key(join, key)), MAX_REGISTRY_SIZE)
+        join = create_unsigned_join(key, name, admission, state.epoch)
+        join = replace(join, profile=profile, nonce=nonce, invitation=invitation)
+        return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
     if nonce and profile.lacks_history and must_await_history(state, node_id):
         return None  # A Presence without the nonce would cancel its misses, and departures would count on its vote.
     account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)

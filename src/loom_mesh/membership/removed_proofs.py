@@ -7,7 +7,7 @@ and sends nothing in return. See journal/bugs/removal-drops-open-credit.md.
 from collections.abc import Iterable
 
 from loom_mesh.chain.records import LateProof, hash_public_key
-from loom_mesh.chain.result_proofs import remove_proved_tasks
+from loom_mesh.chain.result_proofs import recover_update_key, remove_proved_tasks
 from loom_mesh.chain.state import ChainState
 from loom_mesh.membership.proofs import ResultsByRun, create_late_proof
 from loom_mesh.network.budget import TrafficAccount
@@ -60,8 +60,8 @@ class ForwardedProofs:
     def add_proofs(self, state: ChainState, proofs: Iterable[LateProof]) -> None:
         """Keep one valid proof per task, so the open tasks of `state` bound their number."""
         for proof in proofs:
-            is_known = any((item.key_hash, item.key) == (proof.key_hash, proof.key) for item in self.proofs)
-            if not is_known and remove_proved_tasks(state, proof):
+            known_keys = (recover_update_key(item) for item in self.proofs if item.key_hash == proof.key_hash)
+            if remove_proved_tasks(state, proof) and recover_update_key(proof) not in known_keys:
                 self.proofs.append(proof)
 
     def select_proofs(self, state: ChainState) -> list[LateProof]:
