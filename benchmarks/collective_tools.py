@@ -22,11 +22,12 @@ from benchmarks.commands import LOOM, time_command
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.server import serve_api
 from loom_mesh.audit.learner_setup import create_learner
-from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.admission import Ticket, create_invitation
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.checkpoints import Tip, apply_manifest
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.joins import create_join
 from loom_mesh.chain.records import (
     Aggregate,
     Block,
@@ -35,10 +36,11 @@ from loom_mesh.chain.records import (
     Identity,
     Kind,
     LedgerEntry,
+    Profile,
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message, create_unsigned_join
+from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.cli.files import write_json
 from loom_mesh.cli.invitation_line import InvitationLine
@@ -68,6 +70,8 @@ client.fetch_status(), client.fetch_credits(), client.fetch_weights()
 class UncheckedScheme(BlsScheme):
     def verify_signature(self, public_keys, message, signature):
         return True
+
+    verify_aggregate = verify_signature
 
 
 class SyntheticRun:
@@ -102,11 +106,11 @@ class SyntheticRun:
         self.records.append(create_record(line, f"person {epoch}"))
         identity = Identity(key.public_key, key.transport_key, f"newcomer{epoch}")
         proof = invitation.sign_identity(run_id, identity)
-        join = replace(create_unsigned_join(key, identity.name, invitation.admission, epoch), invitation=proof)
+        ticket = Ticket(run_id, key.public_key, invitation.admission, 0, run_id, invitation=proof)
+        join = create_join(run_id, key, identity.name, ticket, epoch, Profile())
         leaver = self.random.randrange(len(assignment.registry))
         aggregate = self.aggregate_votes(Topic(Kind.LEAVE, assignment.epoch), b"", assignment.registry, [leaver])
-        signature = key.sign_message(build_operation_message(run_id, join))
-        return replace(join, signature=signature), Departure(assignment.epoch, aggregate)
+        return join, Departure(assignment.epoch, aggregate)
 
     def append_epoch(self, weights_root):
         parent, body = self.state, self.create_body()

@@ -13,11 +13,12 @@ import msgspec
 from msgspec.structs import replace
 
 from loom_mesh.audit.light_client import LightClient
-from loom_mesh.chain.admission import build_admission_message
+from loom_mesh.chain.admission import create_ticket
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.credit import get_period_topic, sign_receipt
 from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.joins import create_join
 from loom_mesh.chain.light_client import decode_parent_state
 from loom_mesh.chain.records import (
     COMMITMENT_BYTES,
@@ -29,13 +30,14 @@ from loom_mesh.chain.records import (
     Kind,
     LedgerEntry,
     Presence,
+    Profile,
     Receipt,
     SliceEntry,
     Tally,
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message, create_unsigned_join
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.state import Account
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
@@ -74,9 +76,8 @@ class SyntheticChain:
         for node_id in range(len(state.accounts), len(state.accounts) + join_count):
             key = self.keys[node_id] = NodeKey(hash_values("node", node_id))
             identity = Identity(key.public_key, key.transport_key, f"node{node_id}")
-            admission = self.admission_key.sign_message(build_admission_message(self.genesis.run_id, identity))
-            join = create_unsigned_join(key, identity.name, admission, epoch)
-            yield self.sign_operation(join, key.sign_message)
+            ticket = create_ticket(self.genesis.run_id, self.admission_key, identity, 0, self.genesis.run_id)
+            yield create_join(self.genesis.run_id, key, identity.name, ticket, epoch, Profile())
         for node_id in self.random.sample(state.registry, presence_count):
             yield self.sign_operation(Presence(node_id, epoch, b""), self.keys[node_id].sign_message)
         for period in (period for period in state.credit_periods if period.claim_epoch == epoch):

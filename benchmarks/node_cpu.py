@@ -116,6 +116,11 @@ class ShadowScheme(LinearScheme):
         run_timed("verify", BLS.verify_signature, real_keys, message, self._get_signature(signature))
         return super().verify_signature(public_keys, message, signature)
 
+    def verify_aggregate(self, public_keys, messages, signature):
+        real_keys = tuple(map(self._get_key, public_keys))
+        run_timed("verify", BLS.verify_aggregate, real_keys, messages, self._get_signature(signature))
+        return super().verify_aggregate(public_keys, messages, signature)
+
     def _get_signature(self, signature):
         return self._signatures[int.from_bytes(signature) % SIGNATURE_POOL_SIZE]
 

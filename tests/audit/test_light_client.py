@@ -6,8 +6,9 @@ from pyblst import BlstP2Element
 
 from loom_mesh.audit.light_client import LightClient, VerifiedEpoch
 from loom_mesh.chain.bitmaps import encode_mask
+from loom_mesh.chain.joins import build_join_message
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
-from loom_mesh.chain.records import Aggregate, Certificate, Identity, Kind, Topic, build_possession_message, hash_block
+from loom_mesh.chain.records import Aggregate, Certificate, Identity, Kind, Topic, hash_block
 from loom_mesh.chain.signing import build_vote_message
 from loom_mesh.cli.main import main
 from loom_mesh.crypto.keys import NodeKey
@@ -41,7 +42,7 @@ def forge_block(chain, signing_keys, new_public_keys, trusted_ids):
     accounts = [chain.tip.state.accounts[node_id] for node_id in trusted_ids]
     for key, public_key in zip(signing_keys, new_public_keys, strict=False):
         identity = Identity(public_key, key.transport_key, "")
-        proof = key.sign_message(build_possession_message(identity))
+        proof = key.sign_message(build_join_message(chain.genesis.run_id, identity))
         accounts.append(replace(chain.tip.state.accounts[0], identity=identity, possession_proof=proof))
     parent = replace(chain.tips[6].state, accounts=tuple(accounts), registry=tuple(range(len(accounts))))
     block, topic = replace(chain.archive.read_entry(7).block, state_root=parent.state_root), Topic(Kind.COMMIT, 7)

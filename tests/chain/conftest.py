@@ -8,6 +8,7 @@ from loom_mesh.chain.beacon import build_beacon_message
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.genesis import create_genesis, create_member
+from loom_mesh.chain.joins import create_join
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
     COMMITMENT_BYTES,
@@ -25,7 +26,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_block,
 )
-from loom_mesh.chain.signing import build_operation_message, build_vote_message, create_unsigned_join
+from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
@@ -59,11 +60,17 @@ class ChainBuilder:
         )
         return Certificate(topic, digest, Aggregate(encode_mask(build_mask(map(committee.index, signers))), signature))
 
-    def create_join(self, name, admission_key=None):
+    def create_join(self, name, admission_key=None, invitation=None):
         key, run_id = self.create_key(name), self.genesis.run_id
         identity = Identity(key.public_key, key.transport_key, str(name))
         ticket = create_ticket(run_id, admission_key or self.admission_key, identity, 0, run_id)
-        return self.sign_operation(create_unsigned_join(key, str(name), ticket.admission, self.state.epoch), key)
+        if invitation:
+            proof = invitation.sign_identity(run_id, identity)
+            ticket = replace(ticket, admission=invitation.admission, invitation=proof)
+        return self.create_ticket_join(key, ticket, str(name))
+
+    def create_ticket_join(self, key, ticket, name=""):
+        return create_join(self.genesis.run_id, key, name, ticket, self.state.epoch, Profile())
 
     def create_presence(self, node_id, **profile):
         return self.sign_operation(Presence(node_id, self.state.epoch, b"", Profile(**profile)))

@@ -7,8 +7,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.admission import create_invitation, create_ticket
+from loom_mesh.chain.joins import create_join, derive_credential, sign_join_fields
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, combine_levels
-from loom_mesh.chain.records import ExpiredAccount, hash_public_key
+from loom_mesh.chain.records import ExpiredAccount, InvitationProof, Profile, hash_public_key
 from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
 from loom_mesh.sync.history.replicas import Holder, find_seed, is_replica
@@ -134,9 +136,16 @@ def test_newcomers_cannot_choose_to_be_the_replicas_of_a_segment(create_chain):
     assert sum(is_replica(chain.state, find_seed(chain.state, key), 0) for key in keys) <= 5
 
 
-def test_newcomer_knows_its_seed_before_its_join(chain):
-    join = chain.create_join(1000)
-    holder = Holder(chain.genesis.run_id, join.identity.public_key, join.identity.transport_key, join.admission)
+@pytest.mark.parametrize("is_invited", [False, True])
+def test_newcomer_knows_its_seed_before_its_join(chain, is_invited):
+    key, run_id = chain.create_key(1000), chain.genesis.run_id
+    ticket = create_ticket(run_id, chain.admission_key, identity := chain.create_join(1000).identity, 0, run_id)
+    if is_invited:
+        invitation = create_invitation(run_id, chain.admission_key, bytes(32), expiry_epoch=9)
+        ticket = replace(ticket, admission=invitation.admission, invitation=invitation.sign_identity(run_id, identity))
+    holder = Holder(run_id, key.public_key, key.transport_key, derive_credential(run_id, key, ticket))
+    chain.append_block()
+    join = create_join(run_id, key, "name", ticket, chain.state.epoch, Profile(tokens_per_second=1), b"nonce")
     expected_seed = holder.find_seed(chain.state)
     chain.append_block(join)
     assert expected_seed == chain.state.accounts[-1].admission_id == find_seed(chain.state, holder.transport_key)
@@ -145,13 +154,13 @@ def test_newcomer_knows_its_seed_before_its_join(chain):
 
 @pytest.mark.parametrize("admission_id", [b"12345678", b""])
 def test_expired_account_cannot_choose_its_seed_with_an_unverified_admission(chain, admission_id):
-    join, key = chain.create_join(1000), chain.create_key(1000)
+    join = chain.create_ticket_join(key := chain.create_key(1000), None)
     expired = ExpiredAccount(hash_public_key(key.public_key), 1, False, admission_id)
     state = replace(chain.state, expired_accounts={expired.key_hash[0]: (expired,)})
     seeds = set()
-    for admission in (join.admission, bytes(48), b""):
+    for invitation in (None, *(InvitationProof(bytes([index]) * 32, 9, b"") for index in range(2))):
         editor = RegistryEditor(chain.genesis, chain.rules.scheme, state)
-        assert editor.apply_join(chain.sign_operation(replace(join, admission=admission), key))
+        assert editor.apply_join(sign_join_fields(replace(join, invitation=invitation), key))
         seeds.add(editor.build_state(state, 0).accounts[-1].admission_id)
     (seed,) = seeds
     assert seed == admission_id or not admission_id

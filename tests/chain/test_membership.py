@@ -3,12 +3,11 @@ from msgspec.structs import replace
 
 from loom_mesh.audit.summaries import list_credits
 from loom_mesh.chain.absence import EVICTION_LEADER_COUNT, EVICTION_MISS_COUNT, list_witnesses
-from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.admission import Ticket, create_invitation, create_ticket
 from loom_mesh.chain.bitmaps import encode_mask
-from loom_mesh.chain.records import Absence, build_transport_message, hash_public_key
+from loom_mesh.chain.records import Absence, Identity, hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS, MIN_REGISTRY_SIZE
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Ban
-from loom_mesh.crypto.schnorr import create_recoverable_signature, derive_transport_scalar
 from loom_mesh.membership.pool import MAX_OPERATIONS_PER_SENDER, OperationPool
 
 
@@ -20,9 +19,7 @@ def select_body(chain, *operations):
 
 
 def create_invited_join(chain, name, invitation):
-    join = chain.create_join(name)
-    proof = invitation.sign_identity(chain.genesis.run_id, join.identity)
-    return chain.sign_operation(replace(join, admission=invitation.admission, invitation=proof), chain.create_key(name))
+    return chain.create_join(name, invitation=invitation)
 
 
 @pytest.fixture
@@ -47,18 +44,13 @@ def test_join_needs_a_ticket_and_its_own_signature(chain):
 
 def test_join_with_a_known_key_is_skipped_in_the_same_block_and_in_later_ones(create_chain):
     chain = create_chain(node_count=64)
-    parent, join, other = chain.state, chain.create_join("joiner"), chain.create_join("other")
+    parent, join = chain.state, chain.create_join("joiner")
     duplicates = []
-    for index, (original, donor) in enumerate([(join, other), (other, join)]):
-        scalar = derive_transport_scalar(chain.create_key(donor.name).transport_secret)
-        signature = create_recoverable_signature(scalar, build_transport_message(original.public_key))
-        duplicate = replace(original, transport_signature=signature)
-        identity = duplicate.identity
-        assert identity.transport_key == donor.identity.transport_key
-        invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes([index]) * 32, 9)
-        proof = invitation.sign_identity(chain.genesis.run_id, identity)
-        duplicate = replace(duplicate, admission=invitation.admission, invitation=proof)
-        duplicates.append(chain.sign_operation(duplicate, chain.create_key(identity.name)))
+    for name, donor in (("joiner", "other"), ("other", "joiner")):
+        key, donor_key, run_id = chain.create_key(name), chain.create_key(donor), chain.genesis.run_id
+        key.transport_secret, key.transport_key = donor_key.transport_secret, donor_key.transport_key
+        ticket = create_ticket(run_id, chain.admission_key, Identity(key.public_key, key.transport_key, ""), 0, run_id)
+        duplicates.append(chain.create_ticket_join(key, ticket))
     assert all(map(chain.is_accepted, duplicates))
     state, transport_key = chain.append_block(join, *duplicates), join.identity.transport_key
     assert len(state.accounts) == 65 and not any(map(chain.is_accepted, duplicates))
@@ -79,15 +71,16 @@ def test_invitation_admits_one_key_until_it_expires(chain):
 def test_relay_cannot_use_the_invitation_in_a_join_for_its_own_key(chain):
     invitation = create_invitation(chain.genesis.run_id, chain.admission_key, bytes(32), expiry_epoch=2)
     join = create_invited_join(chain, "volunteer", invitation)
-    stolen = replace(chain.create_join("relay"), admission=join.admission, invitation=join.invitation)
-    assert not chain.is_accepted(chain.sign_operation(stolen, chain.create_key("relay")))
+    key, run_id = chain.create_key("relay"), chain.genesis.run_id
+    stolen = Ticket(run_id, key.public_key, invitation.admission, 0, run_id, invitation=join.invitation)
+    assert not chain.is_accepted(chain.create_ticket_join(key, stolen))
     assert not chain.is_accepted(create_invited_join(chain, "volunteer", replace(invitation, expiry_epoch=3)))
 
 
 @pytest.mark.parametrize("is_banned", [False, True])
 def test_expired_account_frees_its_id_and_keeps_its_credit_and_ban(create_chain, is_banned):
     chain = create_chain(era_epochs=4)
-    old_join = chain.create_join(3)
+    old_joins = chain.create_join(3), chain.create_ticket_join(chain.keys[3], None)
     chain.state = replace(chain.state, credits=(7,) * 16, banned={3: Ban("removal", 0)} if is_banned else {})
     chain.append_block(chain.create_departure(3))
     assert len(chain.append_block(chain.create_join(16)).accounts) == 17
@@ -100,8 +93,8 @@ def test_expired_account_frees_its_id_and_keeps_its_credit_and_ban(create_chain,
     assert (state.credits[3], state.banned) == (0, {})
     assert state.find_expired_account(hash_public_key(old_key.public_key)).credit == 7
     assert (old_key.public_key.hex() in [item.public_key for item in list_credits(state)]) == is_banned
-    assert not chain.is_accepted(old_join)
-    state = chain.append_block(chain.sign_operation(replace(chain.create_join(3), admission=b""), old_key))
+    assert not any(map(chain.is_accepted, old_joins))
+    state = chain.append_block(chain.create_ticket_join(old_key, None))
     assert state.credits[17:] == (() if is_banned else (7,))
 
 

@@ -20,7 +20,6 @@ from loom_mesh.chain.records import (
     Steering,
     hash_public_key,
 )
-from loom_mesh.chain.signing import create_unsigned_join
 from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
@@ -234,8 +233,7 @@ def test_random_steering_churn_and_migrations_follow_the_model(create_chain, see
             elif action == "return" and (key := generator.choice(admitted)) in chain.keys:
                 operations.append(chain.create_presence(chain.keys.index(key)))
             elif action == "return":
-                join = create_unsigned_join(key, "", b"", state.epoch)
-                operations.append(chain.sign_operation(join, key))
+                operations.append(chain.create_ticket_join(key, None))
                 assert chain.is_accepted(operations[0])
                 chain.keys.append(key)
             model.append_block(chain, operations)

@@ -1,30 +1,31 @@
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.admission import create_invitation
+from loom_mesh.chain.admission import create_ticket
+from loom_mesh.chain.records import Identity
 from loom_mesh.crypto.keys import derive_transport_key
 from loom_mesh.crypto.xeddsa import FIELD_PRIME, verify_transport_signature
 
 
+def create_join_with_transport_key(chain, transport_key):
+    """Its admission and its BLS signature are valid for `transport_key`, whose secret the joiner lacks."""
+    key, run_id = chain.create_key("hostile"), chain.genesis.run_id
+    key.transport_key = transport_key
+    ticket = create_ticket(run_id, chain.admission_key, Identity(key.public_key, transport_key, ""), 0, run_id)
+    return chain.create_ticket_join(key, ticket)
+
+
 def test_join_with_the_transport_key_of_a_newcomer_does_not_block_that_newcomer(chain):
-    run_id, honest, hostile = chain.genesis.run_id, chain.create_join("honest"), chain.create_join("hostile")
-    invitation = create_invitation(run_id, chain.admission_key, bytes(32), expiry_epoch=9)
-    hostile = replace(hostile, transport_signature=honest.transport_signature, admission=invitation.admission)
-    identities = replace(hostile.identity, transport_key=honest.identity.transport_key), hostile.identity
-    chain.keys.append(chain.create_key("hostile"))
-    joins = (replace(hostile, invitation=invitation.sign_identity(run_id, identity)) for identity in identities)
-    state = chain.append_block(*(chain.sign_operation(join, chain.keys[-1]) for join in joins))
-    assert state.find_node_id(honest.identity.transport_key) is None
+    honest = chain.create_join("honest")
+    hostile = create_join_with_transport_key(chain, honest.identity.transport_key)
+    chain.append_block(hostile, replace(hostile, transport_signature=honest.transport_signature))
     assert chain.is_accepted(chain.create_join("honest"))
 
 
 def test_join_without_a_transport_signature_is_refused(chain):
-    run_id, join = chain.genesis.run_id, replace(chain.create_join("newcomer"), transport_signature=b"")
-    invitation = create_invitation(run_id, chain.admission_key, bytes(32), expiry_epoch=9)
-    invited = replace(join, admission=invitation.admission, invitation=invitation.sign_identity(run_id, join.identity))
     assert chain.is_accepted(chain.create_join("newcomer"))
-    for item in (join, invited):
-        assert not chain.is_accepted(chain.sign_operation(item, chain.create_key("newcomer")))
+    for join in (chain.create_join("newcomer"), create_join_with_transport_key(chain, b"")):
+        assert not chain.is_accepted(replace(join, transport_signature=b""))
 
 
 def test_transport_signature_of_genesis_5_is_bound_to_its_key_and_message():

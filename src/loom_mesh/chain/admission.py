@@ -81,6 +81,20 @@ def explain_unusable_invitation(state: ChainState, invitation: InvitationProof, 
     return None
 
 
+def list_admission_messages(
+    genesis: Genesis, state: ChainState, identity: Identity, invitation: InvitationProof | None
+) -> list[bytes]:
+    """The admission key's signature of any of them admits `identity`. Tickets and invitations outlast a migration."""
+    if invitation is None:
+        return [build_admission_message(run_id, identity) for run_id in genesis.ticket_run_ids]
+    if (issuing_run := _find_issuing_run(genesis, identity, invitation)) is None:
+        return []
+    run_id, epoch_offset = issuing_run
+    if explain_unusable_invitation(state, invitation, invitation.expiry_epoch - epoch_offset):
+        return []
+    return [_build_invitation_message(run_id, invitation.public_key, invitation.expiry_epoch)]
+
+
 def verify_admission(
     genesis: Genesis,
     scheme: SignatureScheme,
@@ -89,15 +103,6 @@ def verify_admission(
     admission: bytes,
     invitation: InvitationProof | None,
 ) -> bool:
-    """Return whether the current admission key admits `identity`. Tickets and invitations outlast a migration."""
-    keys = [state.authority.admission_key]
-    if invitation is None:
-        run_ids = genesis.ticket_run_ids
-        return any(scheme.verify_signature(keys, build_admission_message(run, identity), admission) for run in run_ids)
-    if (issuing_run := _find_issuing_run(genesis, identity, invitation)) is None:
-        return False
-    run_id, epoch_offset = issuing_run
-    if explain_unusable_invitation(state, invitation, invitation.expiry_epoch - epoch_offset):
-        return False
-    message = _build_invitation_message(run_id, invitation.public_key, invitation.expiry_epoch)
-    return scheme.verify_signature(keys, message, admission)
+    """Return whether the current admission key admits `identity`."""
+    messages = list_admission_messages(genesis, state, identity, invitation)
+    return any(scheme.verify_signature([state.authority.admission_key], message, admission) for message in messages)

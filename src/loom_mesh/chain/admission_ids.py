@@ -5,7 +5,7 @@ from loom_mesh.crypto.hashing import hash_values
 
 
 def derive_admission_id(run_id: bytes, key_hash: bytes, expired: ExpiredAccount | None, admission: bytes) -> bytes:
-    """`admission` is the unique signature of a ticket or invitation. A founder has none: its key precedes `run_id`.
+    """`admission` is the result of `joins.get_credential`. A founder has none: its key precedes `run_id`.
 
     The chain does not verify the `admission` of an `expired` account, so that has no effect.
     """

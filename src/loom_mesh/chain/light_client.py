@@ -1,12 +1,12 @@
 """Verifies a recent block without the blocks before it. Unregistered nodes and outside clients share these rules."""
 
 from loom_mesh.chain.bitmaps import decode_mask, select_members
-from loom_mesh.chain.records import Block, Certificate, Kind, Record, Topic, build_possession_message, hash_block
+from loom_mesh.chain.joins import verify_possession
+from loom_mesh.chain.records import Block, Certificate, Kind, Record, Topic, hash_block
 from loom_mesh.chain.signing import Verifier
-from loom_mesh.chain.state import Account, ChainState, decode_state
+from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.crypto.signatures import SIGNATURE_BYTES
 from loom_mesh.errors import ChainError
 
 
@@ -47,11 +47,5 @@ def can_skip_to_block(rules: ChainRules, trusted: ChainState, parent: ChainState
     return (
         2 * len(trusted_keys & accounts.keys()) > len(trusted_keys)
         and verifier.verify_certificate(certificate, parent.registry, quorum)
-        and all(_has_possession_proof(rules, accounts[key]) for key in new_keys)
+        and all(verify_possession(rules.genesis, rules.scheme, accounts[key]) for key in new_keys)
     )
-
-
-def _has_possession_proof(rules: ChainRules, account: Account) -> bool:
-    identity, proof = account.identity, account.possession_proof
-    message = build_possession_message(identity, proof[SIGNATURE_BYTES:])
-    return rules.scheme.verify_signature([identity.public_key], message, proof[:SIGNATURE_BYTES])

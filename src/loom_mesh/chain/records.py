@@ -6,6 +6,7 @@ from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import decode_mask
 from loom_mesh.chain.config import TaskSeconds
@@ -161,11 +162,12 @@ class InvitationProof(Record, frozen=True):
 
 
 class Join(Record, frozen=True, tag=0):
+    """See `chain.joins`."""
+
     public_key: PublicKey
     name: NodeName
-    transport_signature: SchnorrSignature  # It yields the transport key, so no joiner can take that of another.
-    admission: OptionalSignature  # Over the identity or the invitation. An expired account needs none.
-    signature: Signature  # By the joiner, over all other fields. It also proves possession of the key.
+    signature: Signature  # It proves possession of the key, and admission unless the account has expired.
+    transport_signature: SchnorrSignature  # Over all other fields. It yields the transport key, which nobody can copy.
     profile: Profile = Profile()
     nonce: RecoveryNonce = b""  # From a node without a vote log. A block that holds it is newer than that loss.
     epoch: Index = 0  # The latest that the joiner knew. The Join expires, so that nobody can replay it.
@@ -174,8 +176,7 @@ class Join(Record, frozen=True, tag=0):
     @property
     def identity(self) -> Identity:
         """Its `transport_key` is empty if `transport_signature` is malformed."""
-        transport_key = recover_transport_key(build_transport_message(self.public_key), self.transport_signature)
-        return Identity(self.public_key, transport_key, self.name)
+        return Identity(self.public_key, recover_transport_key(hash_join(self), self.transport_signature), self.name)
 
 
 class Presence(Record, frozen=True, tag=1):
@@ -218,7 +219,7 @@ class Tally(Record, frozen=True):
     ranges: Annotated[tuple[EpochRange, ...], Meta(max_length=MAX_TALLY_LENGTH)] = ()
 
 
-class Receipt(Record, frozen=True, tag=3, omit_defaults=True):
+class Receipt(Record, frozen=True, tag=3):
     """A collector lists the members that proved to it which updates of a credit period they computed."""
 
     last_epoch: Index
@@ -449,12 +450,12 @@ class BlockContent(NamedTuple):
     manifest: Manifest
 
 
-def build_transport_message(public_key: bytes) -> bytes:
-    return hash_values("transport key of", public_key)
+def hash_join(join: Join) -> bytes:
+    return hash_values("join fields", replace(join, transport_signature=b""))
 
 
-def build_possession_message(identity: Identity, join_digest: bytes = b"") -> bytes:
-    return hash_values("possession", identity) + join_digest
+def build_possession_message(identity: Identity) -> bytes:
+    return hash_values("possession", identity)
 
 
 @functools.lru_cache(maxsize=2**16)

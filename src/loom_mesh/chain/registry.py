@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT, AbsenceEditor
 from loom_mesh.chain.accounts import expire_account
-from loom_mesh.chain.admission import verify_admission
 from loom_mesh.chain.admission_ids import derive_admission_id
 from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.departures import MIN_REGISTRY_SIZE as MIN_REGISTRY_SIZE
 from loom_mesh.chain.departures import select_departures, select_public_nodes
 from loom_mesh.chain.epoch_records import Assignment
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.joins import create_possession_proof, get_credential
 from loom_mesh.chain.node_ids import NodeIds
 from loom_mesh.chain.records import (
     Certificate,
@@ -26,7 +26,7 @@ from loom_mesh.chain.records import (
     Topic,
     hash_public_key,
 )
-from loom_mesh.chain.signing import Verifier, build_operation_message, hash_join
+from loom_mesh.chain.signing import Verifier, build_operation_message
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, Account, Ban, ChainState, Offence
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.crypto.signatures import SignatureScheme
@@ -82,29 +82,23 @@ class RegistryEditor:
         self.absences = AbsenceEditor(self.verifier, state)
 
     def apply_join(self, join: Join) -> bool:
-        state, identity, scheme, invitation = self._state, join.identity, self.verifier.scheme, join.invitation
-        keys, key_hash = {identity.public_key, identity.transport_key}, hash_public_key(identity.public_key)
-        expired = state.find_expired_account(key_hash)
-        if not (
-            self._can_register(join.profile)
-            and self._is_current(join)
-            and not state.has_public_key(identity.public_key)
-            and identity.transport_key
-            and state.find_node_id(identity.transport_key) is None
-            and keys.isdisjoint(self._joined_keys)
-            and (not expired.is_banned if expired else self._is_admitted(join))
-            and scheme.verify_signature(
-                [identity.public_key], build_operation_message(self._genesis.run_id, join), join.signature
-            )
-        ):
+        state, invitation, key_hash = self._state, join.invitation, hash_public_key(join.public_key)
+        if not (self._can_register(join.profile) and self._is_current(join)) or state.has_public_key(join.public_key):
+            return False
+        identity, expired = join.identity, state.find_expired_account(key_hash)
+        keys = {identity.public_key, identity.transport_key}
+        is_revoked = expired.is_banned if expired else invitation and invitation.invitation_id in self._used_invitations
+        if is_revoked or keys & self._joined_keys or state.find_node_id(identity.transport_key) is not None:
+            return False
+        scheme = self.verifier.scheme
+        if not (possession_proof := create_possession_proof(self._genesis, scheme, state, join, expired is None)):
             return False
         if expired:
             self._replace_expired_account(key_hash)
         elif invitation:
             self.revoke_invitation(invitation.invitation_id, invitation.expiry_epoch)
         node_id = self._allocate_node_id()
-        possession_proof = join.signature + hash_join(self._genesis.run_id, join)
-        admission_id = derive_admission_id(self._genesis.run_id, key_hash, expired, join.admission)
+        admission_id = derive_admission_id(self._genesis.run_id, key_hash, expired, get_credential(join))
         self._accounts[node_id : node_id + 1] = [
             Account(identity, state.epoch, join.profile, join.nonce, possession_proof, admission_id)
         ]
@@ -240,12 +234,6 @@ class RegistryEditor:
 
     def _is_current(self, operation: Join | Presence) -> bool:
         return 0 <= self._state.epoch - operation.epoch < count_valid_epochs(self._state, operation)
-
-    def _is_admitted(self, join: Join) -> bool:
-        if join.invitation and join.invitation.invitation_id in self._used_invitations:
-            return False
-        scheme = self.verifier.scheme
-        return verify_admission(self._genesis, scheme, self._state, join.identity, join.admission, join.invitation)
 
     def _allocate_node_id(self) -> int:
         """Expire the account that left first and return its id, or return a new id if it left too recently."""

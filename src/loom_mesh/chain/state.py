@@ -47,7 +47,7 @@ class Account(Record, frozen=True):
     presence_epoch: int  # Epoch of the last Presence applied; older ones are replays.
     profile: Profile = Profile()
     nonce: bytes = b""  # The latest recovery nonce.
-    possession_proof: bytes = b""  # The Join's signature and digest, for light clients. Empty for a genesis member.
+    possession_proof: bytes = b""  # For light clients; see `chain.joins`. Empty for a genesis member.
     admission_id: bytes = b""  # See `chain.admission_ids`.
 
 

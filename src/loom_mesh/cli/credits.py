@@ -72,7 +72,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _match_labels(credit: _CreditRange, records: list[InvitationRecord]) -> dict[str, str]:
     """Return the labels by key hash."""
-    by_admission_id = {record.admission_id: record.label for record in records if record.label}
+    by_admission_id = {item: record.label for record in records if record.label for item in record.admission_ids}
     labels = {key: by_admission_id[item] for key, item in credit.admission_ids.items() if item in by_admission_id}
     if not labels:
         print_warning(f"no account of run {credit.run_id} has joined with a labelled invitation")

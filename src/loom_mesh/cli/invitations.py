@@ -33,7 +33,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     epoch_offsets = dict(reader.genesis.invitation_runs)
     rows: list[tuple[str | int, ...]] = []
     for record in records:
-        account, expiry_epoch = accounts.get(record.admission_id), _find_expiry_epoch(epoch_offsets, record)
+        account = next(filter(None, map(accounts.get, record.admission_ids)), None)
+        expiry_epoch = _find_expiry_epoch(epoch_offsets, record)
         status = "used" if account else _get_unredeemed_status(state, record, expiry_epoch)
         key_cells = (account.key_hash, account.name) if account else ("", "")
         rows.append(

@@ -30,10 +30,13 @@ class SignatureScheme(Protocol):
     def sign_message(self, secret_key: bytes, message: bytes) -> bytes: ...
 
     def combine_signatures(self, signatures: Sequence[bytes]) -> bytes:
-        """Aggregate verified signatures of one message by disjoint sets of signers."""
+        """Aggregate verified signatures: of one message by disjoint sets of signers, or for `verify_aggregate`."""
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         """Return whether exactly the owners of `public_keys` signed. Malformed input gives False."""
+
+    def verify_aggregate(self, public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+        """Return whether each key signed its message. Those must differ, so that no key can cancel another."""
 
 
 @functools.lru_cache(maxsize=32768)
@@ -104,6 +107,18 @@ def _verify_signature(public_keys: tuple[bytes, ...], message: bytes, signature:
     return bool(final_verify(miller_loop(point, GENERATOR), miller_loop(_hash_to_curve(message), key_sum)))
 
 
+@functools.lru_cache(maxsize=256)
+def _verify_aggregate(public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+    try:
+        point, keys = _decode_signature(signature), list(map(decode_public_key, public_keys))
+    except ValueError:
+        return False
+    if not 0 < len(keys) == len(set(messages)) == len(messages):
+        return False
+    product = functools.reduce(operator.mul, map(miller_loop, map(_hash_to_curve, messages), keys))
+    return bool(final_verify(miller_loop(point, GENERATOR), product))
+
+
 class BlsScheme:
     def derive_public_key(self, secret_key: bytes) -> bytes:
         return bytes(GENERATOR.scalar_mul(_derive_scalar(secret_key)).compress())
@@ -116,6 +131,9 @@ class BlsScheme:
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         return _verify_signature(tuple(public_keys), message, signature)
+
+    def verify_aggregate(self, public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+        return _verify_aggregate(public_keys, messages, signature)
 
 
 BLS = BlsScheme()
@@ -130,6 +148,11 @@ class FailureCounter:
         self.combine_signatures = scheme.combine_signatures
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        is_valid = self._scheme.verify_signature(public_keys, message, signature)
+        return self._record_result(self._scheme.verify_signature(public_keys, message, signature))
+
+    def verify_aggregate(self, public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+        return self._record_result(self._scheme.verify_aggregate(public_keys, messages, signature))
+
+    def _record_result(self, is_valid: bool) -> bool:
         self.failure_count += not is_valid
         return is_valid

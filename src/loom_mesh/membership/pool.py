@@ -138,7 +138,9 @@ def measure_coverage(operation: Operation) -> int:
 def get_subject(operation: Operation) -> object:
     """Operations with one subject are versions of each other."""
     match operation:
-        case Join() | Presence():
+        case Join():
+            return replace(operation, epoch=0, transport_signature=b"")
+        case Presence():
             return replace(operation, epoch=0, signature=b"")
         case Attendance():
             return operation.epoch

@@ -9,6 +9,7 @@ from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, count_due_misses
 from loom_mesh.chain.admission import Ticket, compute_expiry_epoch, explain_unusable_invitation
 from loom_mesh.chain.bitmaps import encode_mask
 from loom_mesh.chain.epoch_records import Assignment
+from loom_mesh.chain.joins import create_join
 from loom_mesh.chain.records import (
     Aggregate,
     Departure,
@@ -21,7 +22,6 @@ from loom_mesh.chain.records import (
     hash_public_key,
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
-from loom_mesh.chain.signing import create_unsigned_join
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.witnesses import expects_reports
@@ -72,10 +72,9 @@ def create_registration(
     if node_id in state.banned or (needs_history and profile.lacks_history):
         return None
     if node_id is None:
-        admission, invitation = (ticket.admission, ticket.invitation) if ticket else (b"", None)
-        join = create_unsigned_join(key, name, admission, state.epoch)
-        join = replace(join, profile=profile, nonce=nonce, invitation=invitation)
-        return Registration(local.sign_operation(join), MAX_REGISTRY_SIZE)
+        ticket = None if state.find_expired_account(hash_public_key(key.public_key)) else ticket
+        join = create_join(local.run_id, key, name, ticket, state.epoch, profile, nonce)
+        return Registration(join, MAX_REGISTRY_SIZE)
     if nonce and profile.lacks_history and must_await_history(state, node_id):
         return None  # A Presence without the nonce would cancel its misses, and departures would count on its vote.
     account, miss_limit = state.accounts[node_id], SUSPECT_MISS_COUNT - expects_reports(local)

@@ -9,6 +9,7 @@ from loom_mesh.api.loss_baseline import LossSurvey
 from loom_mesh.audit.auditor import Auditor
 from loom_mesh.audit.merge_auditor import MergeAuditor
 from loom_mesh.chain.checkpoints import Tip
+from loom_mesh.chain.joins import derive_credential
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC
 from loom_mesh.chain.records import Certificate, Profile
 from loom_mesh.consensus.service import ConsensusService
@@ -68,7 +69,7 @@ class Services:
             archive,
             learner,
             trusted_checkpoint=self._get_trusted_checkpoint(),
-            admission=settings.ticket.admission if settings.ticket else b"",
+            admission=derive_credential(local.run_id, settings.key, settings.ticket),
             has_weights=has_weights,
             keeps_history=settings.keeps_history,
             checkpoint_bytes=count_checkpoint_bytes(learner, self.tip.checkpoint),

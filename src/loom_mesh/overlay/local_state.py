@@ -8,7 +8,7 @@ import msgspec
 
 from loom_mesh.chain.config import MeshConfig
 from loom_mesh.chain.planner import Plan
-from loom_mesh.chain.records import Absence, Join, Presence, Topic, Verdict
+from loom_mesh.chain.records import Absence, Presence, Topic, Verdict
 from loom_mesh.chain.signing import Verifier, build_operation_message, build_vote_message
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -17,7 +17,7 @@ from loom_mesh.network.interface import Peer
 from loom_mesh.overlay.progress import ProgressMonitor
 from loom_mesh.overlay.timing import Timing
 
-Signed = TypeVar("Signed", Join, Presence, Absence, Verdict)
+Signed = TypeVar("Signed", Presence, Absence, Verdict)
 
 
 @dataclass(frozen=True, eq=False)

@@ -14,8 +14,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from loom_mesh.chain.records import Authority, Identity, Steering, hash_public_key
-from loom_mesh.chain.signing import build_operation_message, create_unsigned_join
+from loom_mesh.chain import joins
+from loom_mesh.chain.admission import Ticket
+from loom_mesh.chain.records import Authority, Identity, Profile, Steering, hash_public_key
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.cli.files import read_json, write_json
 from loom_mesh.cli.invitation_line import LINE_PREFIX, parse_line
@@ -47,8 +48,8 @@ def create_join(chain, line, name):
     key = NodeKey(hash_values("volunteer", name))
     identity = Identity(key.public_key, key.transport_key, name)
     proof = line.invitation.sign_identity(line.run_id, identity)
-    join = replace(create_unsigned_join(key, name, line.invitation.admission, chain.tip.state.epoch), invitation=proof)
-    return replace(join, signature=key.sign_message(build_operation_message(chain.genesis.run_id, join)))
+    ticket = Ticket(line.run_id, key.public_key, line.invitation.admission, 0, line.run_id, invitation=proof)
+    return joins.create_join(chain.genesis.run_id, key, name, ticket, chain.tip.state.epoch, Profile())
 
 
 def apply_change(chain, change):

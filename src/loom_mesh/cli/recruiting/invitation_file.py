@@ -25,10 +25,15 @@ Hex = Annotated[str, Meta(pattern=r"^([0-9a-f]{2})+\Z")]
 class InvitationRecord(Struct, frozen=True, forbid_unknown_fields=True):
     label: str
     invitation_id: Hex  # The chain lists it from the use or the revocation until the expiry.
-    admission_id: Hex  # Of the account that the invitation admits.
+    admission_id: Hex  # Of the account that the invitation admits to a run of genesis 5.
     run_id: Hex
     expiry_epoch: int  # Of that run.
     issuer_hash: Hex
+
+    @property
+    def admission_ids(self) -> tuple[str, str]:
+        """The account that the invitation admitted has one of them."""
+        return derive_admission_id(b"", b"", None, bytes.fromhex(self.invitation_id)).hex(), self.admission_id
 
 
 class InvitationFile(Struct, frozen=True, forbid_unknown_fields=True):

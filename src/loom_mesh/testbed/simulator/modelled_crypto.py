@@ -20,6 +20,7 @@ SIGNING_SECONDS = 160e-6
 COMBINATION_SECONDS_PER_SIGNATURE = 100e-6
 VERIFICATION_SECONDS = 1650e-6
 VERIFICATION_SECONDS_PER_KEY = 2e-6
+VERIFICATION_SECONDS_PER_MESSAGE = 550e-6  # Each one after the first.
 CACHED_CHECK_COUNT = 64
 
 
@@ -42,6 +43,10 @@ class LinearScheme:
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         return bool(public_keys) and signature == self._compute_signature(public_keys, message)
+
+    def verify_aggregate(self, public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+        terms = [self._compute_signature([key], message) for key, message in zip(public_keys, messages, strict=True)]
+        return 0 < len(set(messages)) == len(messages) and signature == self.combine_signatures(terms)
 
     def _compute_signature(self, public_keys: Sequence[bytes], message: bytes) -> bytes:
         return (sum(map(_hash_to_scalar, public_keys)) * _hash_to_scalar(message) % MODULUS).to_bytes(SIGNATURE_BYTES)
@@ -67,13 +72,20 @@ class TimedScheme:
         return self._scheme.combine_signatures(signatures)
 
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        self._charge_verification(signature, VERIFICATION_SECONDS_PER_KEY * len(public_keys))
+        return self._verify_signature(tuple(public_keys), message, signature)
+
+    def verify_aggregate(self, public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+        self._charge_verification(signature, VERIFICATION_SECONDS_PER_MESSAGE * (len(messages) - 1))
+        return self._scheme.verify_aggregate(public_keys, messages, signature)
+
+    def _charge_verification(self, signature: bytes, extra_seconds: float) -> None:
         """A process does not pay again for one of its latest checks, because BLS caches their results."""
         clock = self._scheduler.running_clock
         checked = self._checked_signatures.setdefault(clock, deque(maxlen=CACHED_CHECK_COUNT)) if clock else deque()
         if signature not in checked:
             checked.append(signature)
-            self._scheduler.work_seconds += VERIFICATION_SECONDS + VERIFICATION_SECONDS_PER_KEY * len(public_keys)
-        return self._verify_signature(tuple(public_keys), message, signature)
+            self._scheduler.work_seconds += VERIFICATION_SECONDS + extra_seconds
 
 
 class NullCipher:

@@ -24,7 +24,12 @@ class SharedScheme(BlsScheme):
     def verify_signature(self, public_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         return self._verify_once(tuple(public_keys), message, signature)
 
-    def _verify_shared(self, public_keys: tuple[bytes, ...], message: bytes, signature: bytes) -> bool:
+    def verify_aggregate(self, public_keys: tuple[bytes, ...], messages: tuple[bytes, ...], signature: bytes) -> bool:
+        return self._verify_once(public_keys, messages, signature)
+
+    def _verify_shared(
+        self, public_keys: tuple[bytes, ...], message: bytes | tuple[bytes, ...], signature: bytes
+    ) -> bool:
         digest = hash_values("verification", hash(public_keys), message, signature)  # Forks have one hash seed.
         index, short_hash = int.from_bytes(digest[8:]) % SIGNATURE_COUNT, int.from_bytes(digest[:8])
         if self._valid_hashes[index] == short_hash:
@@ -34,6 +39,10 @@ class SharedScheme(BlsScheme):
                 time.sleep(owed_seconds)
             return True
         start_time = time.thread_time()
-        if is_valid := super().verify_signature(public_keys, message, signature):
+        if isinstance(message, bytes):
+            is_valid = super().verify_signature(public_keys, message, signature)
+        else:
+            is_valid = super().verify_aggregate(public_keys, message, signature)
+        if is_valid:
             self._seconds[index], self._valid_hashes[index] = time.thread_time() - start_time, short_hash
         return is_valid
