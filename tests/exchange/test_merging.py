@@ -193,6 +193,18 @@ def test_daily_traffic_limit_slows_the_epochs(start_mesh):
     assert max_bytes / simulation.scheduler.now * 86_400 <= 50_000_000
 
 
+def test_node_that_is_later_than_the_paced_quorum_votes_again(start_mesh):
+    simulation = start_mesh(daily_traffic_bytes=50_000_000, node_count=16)
+    assert simulation.run_to_epoch(5)
+    channel = simulation.hosts[3].process.core.exchange._channel
+    channel.delta_time += (pace_seconds := channel.local.plan.min_epoch_seconds) / 4
+    assert simulation.run_to_epoch(16)
+    chain, events = simulation.monitor.chain, simulation.monitor.records.events
+    votes = (fields for _, host, name, fields in events if host == 3 and name == "voted")
+    assert {14, 15, 16} <= {fields["epoch"] for fields in votes if fields["phase"] == "prepare"}
+    assert chain[16].time - chain[6].time == pytest.approx(10 * pace_seconds, rel=0.01)
+
+
 def test_lost_lease_is_repeated_after_one_repair(start_mesh):
     """Each parent is the only holder that answers, so no other one replaces it."""
     requested_epochs, stream, lease_counts = set(), get_output_stream(7), Counter()

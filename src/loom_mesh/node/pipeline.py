@@ -6,7 +6,7 @@ import statistics
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import BlockContent
 from loom_mesh.chain.transition import hash_body
-from loom_mesh.consensus.effects import BlockLocked, SubmitOperation, ViewEntered, WriteVoteLog
+from loom_mesh.consensus.effects import BlockLocked, FetchBlock, SubmitOperation, ViewEntered, WriteVoteLog
 from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStarted, TaskAttested
 from loom_mesh.membership.leaver import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
@@ -35,6 +35,7 @@ class Pipeline:
         effects.subscribe(TrainingEnded, lambda _: services.trainer.stop())
         effects.subscribe(BodyDue, self._handle_body_due)
         effects.subscribe(BlockLocked, lambda effect: self._publish_template(effect.epoch + 1))
+        effects.subscribe(FetchBlock, lambda effect: self._exchange.advance_pace(effect.certificate.topic.epoch))
         effects.subscribe(BodyCompleted, self._handle_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
         effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
