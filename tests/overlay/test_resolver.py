@@ -268,6 +268,15 @@ def test_parent_is_replaced_after_two_consecutive_misses(scheduler, create_node)
     assert parent.sent_counts[Chunk] == 2
 
 
+def test_late_parent_omits_only_the_push_that_its_child_has_cancelled(scheduler, create_node):
+    node, parent, backup = create_node(), create_node(), create_node()
+    run_stream(scheduler, node, parent, [parent], [0])
+    run_stream(scheduler, node, parent, [backup], [1])
+    parent.accept_chunk(ChunkKey(0, 1), None, create_chunk(ChunkKey(0, 1)))
+    run_stream(scheduler, node, parent, [parent], [2])
+    assert parent.sent_counts[Chunk] == 2
+
+
 def test_holder_that_has_refused_a_lease_is_not_adopted_again(scheduler, create_node):
     node, parent, full_holder = create_node(), create_node(), create_node()
     full_holder.server.add_lease = lambda peer, lease, rank: full_holder.server.refuse_lease(peer, lease)

@@ -369,17 +369,21 @@ class Channel:
         """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch.
 
         Two kinds of inputs precede all of them: partial averages, which are few, and those that few nodes produce.
+        So does a short part of a merged delta, which would wait behind operations at each of its relays.
         """
         route, lead = self._routes.get(key.stream), max(0, key.index - self.local.state.epoch)
         is_merged = is_merged_stream(key.stream, self.local.state)
         is_scarce = route is not None and len(route.tree.producers) < BACKUP_COUNT
-        lead = 0 if (is_merged or is_scarce) and self._is_merge_input(key.stream) else lead - (lead > 1 and is_merged)
+        is_urgent = (is_merged or is_scarce) if self._is_merge_input(key.stream) else is_merged and self._is_short(key)
+        lead = 0 if is_urgent else lead - (lead > 1 and is_merged)
         return Priority.CONTROL if is_attestation_stream(key.stream) else PART_PRIORITIES[min(lead, 2)]
 
     def _get_request_priority(self, key: ChunkKey) -> Priority:
         """A repair is late already, and one of a short part delays the pushes by little."""
-        is_short = (route := self._routes.get(key.stream)) is not None and route.max_bytes <= MIN_QUEUE_BYTES
-        return min(self._get_priority(key), Priority.URGENT) if is_short else self._get_priority(key)
+        return min(self._get_priority(key), Priority.URGENT) if self._is_short(key) else self._get_priority(key)
+
+    def _is_short(self, key: ChunkKey) -> bool:
+        return (route := self._routes.get(key.stream)) is not None and route.max_bytes <= MIN_QUEUE_BYTES
 
     def is_partial_average(self, stream: int) -> bool:
         """A node sends at most two of these, and a whole slice waits for them, so they are never deferred."""

@@ -63,6 +63,7 @@ class ChunkServer(Generic[PeerId]):
         self._queries: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._leases: dict[int, dict[PeerId, tuple[float, list[int]]]] = {}  # By stream: each peer's rank and indices.
         self._deferred_pushes: list[tuple[PeerId, ChunkKey]] = []
+        self._cancelled_pushes: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._deferred_offers: deque[tuple[PeerId, ChunkKey]] = deque(maxlen=MAX_OPEN_QUERY_COUNT)
         self._batch: list[_Push[PeerId]] | None = None
         self._served_bytes: Counter[PeerId] = Counter()
@@ -136,7 +137,11 @@ class ChunkServer(Generic[PeerId]):
         leases = self._leases.get(key.stream, {}).items()
         subscribers = {peer: rank for peer, (rank, indices) in leases if key.index in indices and peer != holder}
         with self.batch_pushes() as batch:
-            batch += [((peer != first, rank), peer, key) for peer, rank in subscribers.items()]
+            batch += [
+                ((peer != first, rank), peer, key)
+                for peer, rank in subscribers.items()
+                if (peer, key) not in self._cancelled_pushes
+            ]
         queries = (
             (peer, queried)
             for peer, queried in reversed(self._queries)
@@ -149,11 +154,13 @@ class ChunkServer(Generic[PeerId]):
 
     def handle_request(self, peer: PeerId, request: ChunkRequest) -> None:
         key = request.key
-        for pending in (self._queries, self._deferred_pushes, self._deferred_offers):
+        for pending in (self._queries, self._deferred_pushes, self._cancelled_pushes, self._deferred_offers):
             if (peer, key) in pending:
                 pending.remove((peer, key))
         if request.action == ChunkAction.CANCEL:
             self._outbox.cancel_messages((peer, key))
+            if peer in self.list_subscribers(key.stream, key.index):  # This node may not have the chunk yet.
+                self._cancelled_pushes.append((peer, key))
             return
         size, priority = self.estimate_size(peer, key), self._get_reply_priority(peer, key)
         if request.action == ChunkAction.SEND:
