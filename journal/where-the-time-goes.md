@@ -179,3 +179,50 @@ cannot carry that. The cap of the 1.3B model is 1,300 times larger, and there th
 
 **The question for many machines.** 4,000 processes do not fit the memory of one. Where does an epoch's time go under protocol 4, once churn has filled the bodies? Which changes shorten it at that size?
 Does a whole run of 512 keep every promise, and what is its `S`? One machine would need over an hour for it.
+
+### Before the work on speed
+
+Commit `64392bb3`, blocks 50 to 117, at three times the true speed on 48 machines of 8 cores. Nodes waited for a core about 8% of the time. The epoch is **3.0 times the limit**.
+
+68 epochs of 3481 honest nodes, in true seconds: median 21.8, mean 21.3, 99% 33.6. 2 had a failed view. A node sent 19474 bytes an epoch, which takes the mean uplink 9.9 s.
+
+| Phase; seconds after half of the nodes finalized the parent | Half | 90% | Last | Tail |
+|---|---|---|---|---|
+| Task | -37.8 | 44.2 | 429.0 | 384.9 |
+| Attestation of the sketch | -34.3 | -30.2 | 11.0 | 41.2 |
+| First merge | -16.1 | -10.4 | 19.8 | 30.2 |
+| Its attestation | -13.5 | -9.7 | 16.2 | 25.9 |
+| Second merge | -6.5 | -3.7 | 6.8 | 10.5 |
+| Its attestation | -4.6 | -1.6 | 10.9 | 12.5 |
+| Delta | 8.0 | 12.2 | 30.8 | 18.5 |
+| Delta applied | 8.0 | 12.0 | 20.9 | 8.9 |
+| Prepare vote | 8.7 | 12.6 | 21.3 | 8.8 |
+| Prepare certificate | 15.8 | 17.3 | 24.9 | 7.5 |
+| Commit vote | 15.8 | 17.4 | 26.1 | 8.7 |
+| Commit certificate | 21.8 | 25.9 | 40.4 | 14.5 |
+
+| The first 90% of the nodes | Share of their time |
+|---|---|
+| Training | 60% |
+| Sending | 52% |
+| On a core | 4.1% |
+| Writing to disk | 0.6% |
+| Meanwhile, the voter waits for the delta | 40% |
+| Meanwhile, the voter waits for applying it | 1% |
+| Meanwhile, the voter waits for the block | 2% |
+| Meanwhile, the voter waits for the prepare certificate | 30% |
+| Meanwhile, the voter waits for the pace | 0% |
+| Meanwhile, the voter waits for the commit certificate | 28% |
+
+| Share of the nodes that finalized | In the first 90% | Later |
+|---|---|---|
+| Slowest tenth of the uplinks | 9% | 15% |
+| Slowest tenth of the processors | 10% | 9% |
+| Behind a symmetric NAT | 14% | 32% |
+| Tenth that sent most | 11% | 4% |
+| Within five epochs of a start | 1% | 1% |
+| Missed the prepare certificate | 0% | 1% |
+| Delta came after that certificate, or not live | 3% | 7% |
+
+**Nodes wait for each other, and the tail delays no quorum.** From block 25 on, the epochs alternated between 16 and 26 s. The first merge came 18 s after the sketches' attestation, and the delta 13 s after its own.
+The first eight blocks have no task, and still took 12 to 18 s, so the vote phases alone forbade an epoch of twice the limit. Two windows exceeded the cap by 1%, both in an epoch of 55 s with a failed view.
