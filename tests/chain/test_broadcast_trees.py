@@ -61,9 +61,9 @@ def test_last_copies_of_a_certificate_leave_together():
 
 @pytest.mark.parametrize("stream", Stream)
 def test_absent_and_slow_public_nodes_supply_no_symmetric_nat(stream):
-    public_nodes = np.flatnonzero(CLASSES == PUBLIC)
-    counts = create_trees(absent_nodes=public_nodes[::10]).trees[stream].child_counts
-    assert not counts[public_nodes[::10]].any() and not counts[SHARES < 0.25].any()
+    absent_nodes, leaves = np.flatnonzero(CLASSES == PUBLIC)[::10], np.flatnonzero(CLASSES == OUTBOUND_ONLY)
+    parents = [parent for _, parent in list_edges(create_trees(absent_nodes=absent_nodes), stream, leaves)]
+    assert set(parents).isdisjoint(absent_nodes) and SHARES[parents].min() > 0.25
 
 
 @pytest.mark.parametrize("public_count", [1, 3])
