@@ -51,7 +51,7 @@ def _find_first_indices(groups: Integers) -> Integers:
 
 
 def _hash_pairs(nodes: Integers, indices: Integers | int) -> NDArray[np.uint64]:
-    values = (nodes << 20 | indices).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    values: NDArray[np.uint64] = (nodes << 20 | indices).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     return (values ^ values >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93)
 
 
@@ -74,7 +74,7 @@ def _assign_slots(leaves: Integers, holders: Integers, slot_indices: Integers) -
 
 def _count_even_slots(leaves: Integers, child_counts: Integers) -> int:
     """Return the fan-out that suffices for `leaves` if all holders, which have `child_counts`, have the same."""
-    return math.ceil((SLOT_FACTOR * len(leaves) + child_counts.sum()) / len(child_counts))
+    return math.ceil((SLOT_FACTOR * len(leaves) + int(child_counts.sum())) / len(child_counts))
 
 
 def _select_parents(leaves: Integers, holders: Integers, counts: Integers, costs: Floats, fan_out: int) -> Integers:
