@@ -25,13 +25,23 @@ from loom_mesh.testbed.hosts import draw_lognormal
 from loom_mesh.testbed.simulator.overlay_network import HomeLinkNetwork
 
 UPLINK_BYTES_PER_SECOND, UPLINK_SIGMA, MIN_UPLINK_SHARE = 1950, 0.5, 0.25
-BULK_SHARE, BULK_BYTES, LOSS_RATE = 0.4, 1280, 0.01
+BULK_SHARE, UPPER_BULK_SHARE, BULK_BYTES, LOSS_RATE = 0.7, 0.1, 1280, 0.01
 HOSTILE_SHARE, PUBLIC_SHARE, SYMMETRIC_SHARE = 0.1, 0.18, 0.144
-LATE_SHARE = 0.08  # These voters need a repair of the broadcast or of the delta.
+LATE_SHARE = 0.12  # These voters need a repair of the broadcast or of the delta.
 REPAIR_SECONDS = 2.0
 LATE_NEWCOMER_SHARE, NEWCOMER_SECONDS = 0.4, 8.0  # They have no scheduled parents for the delta.
 CERTIFICATE_SPREAD_SECONDS = 4.0  # The broadcast of the certificate ends the topic at each node within this time.
 TIMEOUT_SECONDS = 120
+
+
+class VoteNetwork(HomeLinkNetwork):
+    """The aggregators above the cells upload no parts."""
+
+    latency_seconds, upper_nodes = 0.07, frozenset()
+
+    def _draw_delay(self, sender, byte_count):
+        self._bulk_share = UPPER_BULK_SHARE if sender in self.upper_nodes else BULK_SHARE
+        return super()._draw_delay(sender, byte_count)
 
 
 class VotePhase:
@@ -44,7 +54,7 @@ class VotePhase:
         shares = [HOSTILE_SHARE, PUBLIC_SHARE, SYMMETRIC_SHARE, 1 - HOSTILE_SHARE - PUBLIC_SHARE - SYMMETRIC_SHARE]
         classes = self.random.choices([None, PUBLIC, OUTBOUND_ONLY, PUNCHABLE], shares, k=len(self.nodes))
         hostile_nodes = [node for node in self.nodes if classes[node] is None]
-        self.network = network = HomeLinkNetwork(
+        self.network = network = VoteNetwork(
             self.rates,
             self.deliver_message,
             self.random,
@@ -73,6 +83,7 @@ class VotePhase:
         relays = [node for node in self.nodes if profiles[node].reachability == PUBLIC]
         self.random.shuffle(relays)
         vote_tree = VoteTree(self.state, self.state.registry, UPLINK_BYTES_PER_SECOND)
+        network.upper_nodes = {node for level in vote_tree.levels[2:] for item in level for node in item.aggregators}
         self.tree = AggregationTree(
             vote_tree, relays, Topic(Kind.PREPARE if options.spread_seconds else Kind.COMMIT, 1)
         )

@@ -333,3 +333,48 @@ def test_votes_that_trickle_into_a_failing_phase_cause_few_retries_at_the_roots(
     messages = [item for _, receiver, item in mesh.network.sent_messages if receiver == mesh.roots[0]]
     retry_count = sum(isinstance(item, Contribution) and item.needs_acknowledgement for item in messages)
     assert retry_count <= len(mesh.vote_tree.root.list_senders(0))
+
+
+def test_only_the_first_report_and_the_retries_of_an_aggregator_carry_the_digest(create_mesh):
+    mesh = create_mesh(128)
+    cell = mesh.vote_tree.levels[1][-1]
+    mesh.network.silent_nodes = set(mesh.roots)
+    mesh.cast_votes(cell.voters, 30, spread_seconds=1)
+    edge = [cell.aggregators[0], mesh.roots[0]]
+    first, *later = (item for *nodes, item in mesh.network.sent_messages if nodes == edge and item.level)
+    assert first.digest and {item.needs_acknowledgement for item in later} == {False, True}
+    assert all(bool(item.digest) == item.needs_acknowledgement for item in later)
+
+
+def deliver_report(mesh, cell, digest, signer_count, signature=VALID_SIGNATURE):
+    mask = build_mask(mesh.vote_tree.indices[node] - cell.span.start for node in cell.voters[:signer_count])
+    report = Contribution(TOPIC, digest, 1, cell.index, Aggregate(encode_mask(mask), signature))
+    mesh.network.run_event(mesh.roots[0], mesh.deliver_contribution, cell.aggregators[0], mesh.roots[0], report)
+
+
+def test_report_without_a_digest_extends_the_block_that_its_range_has_signed(create_mesh):
+    mesh = create_mesh(128)
+    first, second, third = mesh.vote_tree.levels[1][-3:]
+    deliver_report(mesh, first, b"", 9)
+    assert mesh.verification_count == 0
+    for cell, digest, signer_count in (
+        (first, b"a" * 32, 8),
+        (second, b"b" * 32, 2),
+        (second, b"", 4),
+        (third, b"", 3),
+    ):
+        deliver_report(mesh, cell, digest, signer_count)
+    aggregates = map(mesh.aggregations[mesh.roots[0]].build_root_aggregate, (b"a" * 32, b"b" * 32))
+    assert [decode_mask(item.signers).bit_count() for item in aggregates] == [11, 4]
+
+
+def test_report_whose_omitted_digest_is_another_one_is_not_acknowledged_and_silences_nobody(create_mesh):
+    mesh = create_mesh(128)
+    first, second = mesh.vote_tree.levels[1][-2:]
+    deliver_report(mesh, first, b"a" * 32, 2)
+    deliver_report(mesh, second, b"", 8, signature=b"\1" * 48)
+    mesh.network.scheduler.advance_time(30)
+    assert mesh.network.other_effects == []
+    assert mesh.aggregations[mesh.roots[0]].list_acknowledged_children() == [first.aggregators[0]]
+    deliver_report(mesh, second, b"b" * 32, 8)
+    assert mesh.aggregations[mesh.roots[0]].count_votes() == 8

@@ -11,8 +11,10 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
-from loom_mesh.chain.records import Aggregate, Certificate
+from loom_mesh.chain.records import Aggregate, Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.vote_tree import SET_COUNT, VoteRange
 from loom_mesh.network.budget import TrafficAccount
@@ -51,6 +53,12 @@ class _Pool:
     signer_count: int = 0
 
 
+def _may_omit_digest(contribution: Contribution) -> bool:
+    """A vote keeps it for `RecentVotes`, and a retry because the earlier reports may have been lost."""
+    is_for_block = contribution.topic.kind in (Kind.PREPARE, Kind.COMMIT)
+    return is_for_block and contribution.level > 0 and not contribution.needs_acknowledgement
+
+
 class Aggregation:
     """With `on_certificate`, it minimizes the time to `threshold` and retries. Without, it maximizes the signers.
 
@@ -84,6 +92,7 @@ class Aggregation:
         self._unacknowledged: dict[tuple[int, int, int], int] = {}  # The signer count, by sender, level and index.
         self._acknowledged_children: dict[int, None] = {}
         self.asked_nodes: set[int] = set()  # They have got a repeated vote of this node.
+        self._sent_digests: dict[int, bytes] = {}  # By aggregator, that of the latest report to it.
         self._schedules: dict[VoteRange, ReportSchedule] = {}
         self._verification_counts: Counter[tuple[int, int, int]] = Counter()
 
@@ -125,7 +134,7 @@ class Aggregation:
             sender.handle_peer_restart(node_id)
 
     def handle_contribution(self, sender: int, contribution: Contribution) -> None:
-        level, index, digest = contribution.level, contribution.index, contribution.digest
+        level, index = contribution.level, contribution.index
         source, parent = (sender, level, index), self.tree.find_parent(level, index)
         if (
             not parent
@@ -138,6 +147,8 @@ class Aggregation:
             self._unacknowledged[source] = len(self._committee)
             self._send_acknowledgement(source)
         if self._timers.is_closed or not (mask := self._decode_signers(sender, contribution, parent)):
+            return
+        if (digest := self._find_digest(contribution, parent)) is None:
             return
         self._verification_counts[source] += 1
         self._timers.schedule("verifications", self._local.timing.epoch_seconds, self._verification_counts.clear)
@@ -156,8 +167,10 @@ class Aggregation:
             return
         is_own = sender == self._local.node_id
         if not (is_own or self._local.verifier.verify_vote(signers, self._topic, digest, signature)):
-            self._verification_counts[source] = MAX_VERIFICATION_COUNT
-            self._outbox.emit(IgnoreSender(sender))
+            self._timers.cancel(source)
+            if digest == contribution.digest:  # An honest sender may have omitted another one.
+                self._verification_counts[source] = MAX_VERIFICATION_COUNT
+                self._outbox.emit(IgnoreSender(sender))
             return
         if held_mask and not mask & held_mask:
             mask, signature = mask | held_mask, self._local.key.scheme.combine_signatures([signature, held_signature])
@@ -191,6 +204,16 @@ class Aggregation:
         child = self._vote_tree.levels[contribution.level][index]
         is_valid = (sender == own_id or sender in self.tree.list_candidates(child)) and not mask & ~child.voter_mask
         return mask << child.span.start - parent.span.start if is_valid else 0
+
+    def _find_digest(self, contribution: Contribution, parent: VoteRange) -> bytes | None:
+        """A report that omits its block's digest stands for the one with the most signers of its range so far."""
+        if contribution.digest or not _may_omit_digest(contribution):
+            return contribution.digest
+        ranks = {
+            digest: (pool.children.get(contribution.index, (0, b""))[0].bit_count(), pool.signer_count)
+            for digest, pool in self._pools.get(parent, {}).items()
+        }
+        return max(ranks, key=ranks.__getitem__, default=None)
 
     def _list_signers(self, vote_range: VoteRange, mask: int) -> list[int]:
         return sorted(select_members(mask, self._vote_tree.voters[vote_range.span.start : vote_range.span.stop]))
@@ -339,6 +362,16 @@ class Aggregation:
             priority = Priority.LIVENESS
         if contribution.needs_acknowledgement and not contribution.level:
             self.asked_nodes.update(aggregators)
-        self._outbox.send_message(aggregators, contribution, TrafficAccount.CONSENSUS, priority, on_refused=on_refused)
+        message = self._omit_known_digest(contribution, aggregators)
+        self._outbox.send_message(aggregators, message, TrafficAccount.CONSENSUS, priority, on_refused=on_refused)
         if node_id is not None and node_id in aggregators:
             self.handle_contribution(node_id, contribution)
+
+    def _omit_known_digest(self, contribution: Contribution, aggregators: Sequence[int]) -> Contribution:
+        """The digest is a fifth of a report."""
+        if not _may_omit_digest(contribution):
+            return contribution
+        sent_digests = dict.fromkeys(aggregators, contribution.digest)
+        is_known = sent_digests.items() <= self._sent_digests.items()
+        self._sent_digests |= sent_digests
+        return replace(contribution, digest=b"") if is_known else contribution
