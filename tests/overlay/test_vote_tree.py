@@ -115,3 +115,18 @@ def test_busiest_role_of_the_byte_table_covers_every_aggregator(create_tree_stat
     topics = [Topic(Kind.PREPARE, 1, view) for view in range(2)]
     max_bytes = max(sum(sum(tree.count_topic_bytes(node, topic)) for topic in topics) for node in tree.roles)
     assert max_bytes <= ByteTable(node_count, body_bytes=0).get_busiest_role().aggregation_bytes < 2 * max_bytes
+
+
+@pytest.mark.parametrize(("node_count", "max_count"), [(1296, 6), (4000, 10)])
+def test_cells_of_a_deep_tree_have_more_milestones_in_the_first_view(create_tree_state, node_count, max_count):
+    cells = build_tree(create_tree_state(range(node_count), PUBLIC_NODES)).levels[1]
+    assert [max(cell.count_milestones(view) for cell in cells) for view in range(2)] == [max_count, 3]
+
+
+def test_roots_of_a_deep_tree_come_from_three_classes_of_uplinks(create_tree_state):
+    state = create_tree_state(range(2048), PUBLIC_NODES)
+    rates = dict.fromkeys(range(0, 2048, 4), 2 * PLANNED_RATE) | dict.fromkeys(range(0, 2048, 256), 3 * PLANNED_RATE)
+    for node, rate in rates.items():
+        state.accounts[node].profile = Profile(state.accounts[node].profile.reachability, rate)
+    root_rates = [rates.get(node) for node in build_tree(state).root.aggregators]
+    assert root_rates == [3 * PLANNED_RATE, 2 * PLANNED_RATE, None] * 2

@@ -36,20 +36,22 @@ COPY_COUNT = 3  # Above the cells, and in cells of public aggregators, of which 
 SET_COUNT = 2
 MIN_FAST_UPLINK_SHARE = 0.6  # Of the planned rate.
 MIN_FASTEST_UPLINK_SHARE = 1.3  # Such nodes are left to the broadcast, except for those that create certificates.
+MIN_TOP_UPLINK_SHARE = 2.5  # For the first root of each set in a deep tree. It usually completes the certificate.
+MIN_DEEP_ROOT_LEVEL = 4  # In such a mesh, the two vote phases bound the epoch.
 MIN_FAST_NODE_COUNT = 5
 MIN_LONG_EPOCH_SECONDS, LONG_EPOCH_RANGE_SECONDS = 60, 32
 UNEXPECTED_MISS_COUNT = 2  # One hostile leader can count a miss for a third of the registry.
 DEGRADED_EXPECTED_SHARE = 0.85
 CONTRIBUTION_BYTES = 150  # At IP level, without the bitmap.
-MAX_MILESTONE_COUNT = 6  # The reports of a range in view 0, from all aggregators of one set together.
-MAX_RECEIVED_MILESTONE_COUNT = 32  # From all children of a range.
+# The reports in view 0: of a range, from all aggregators of one set together, and of all children of its parent.
+MAX_MILESTONE_COUNTS, MAX_DEEP_CELL_MILESTONE_COUNTS = (6, 32), (10, 50)
 MAX_DISPENSABLE_SHARE = 0.1  # Of the committee.
 
 # The fraction of the square root of 3 spreads any run of ids evenly. With the stride of a broadcast tree, each range
 # would be one of its subtrees, which receive the prepare certificate at different times.
 _ID_MULTIPLIER, _HASH_BITS = 0xBB67AE85, 32
 _KEY_BITS, _ID_BITS = 31, 20
-_FASTEST_RANK, _PUBLIC_RANK, _SLOW_RANK, _ROLE_RANK = (1 << _KEY_BITS + _ID_BITS + bit for bit in range(4))
+_TOP_RANK, _FASTEST_RANK, _PUBLIC_RANK, _SLOW_RANK, _ROLE_RANK = (1 << _KEY_BITS + _ID_BITS + bit for bit in range(5))
 _ABSENT_RANK = 1 << 62
 
 Ids = TypeVar("Ids", int, IntegerArray)
@@ -74,11 +76,18 @@ class VoteRange:
     def copy_count(self) -> int:
         return CELL_COPY_COUNT if self.level == 1 and not self.needs_public else COPY_COUNT
 
+    @property
+    def is_in_deep_tree(self) -> bool:
+        return self.parent.is_in_deep_tree if self.parent else self.level >= MIN_DEEP_ROOT_LEVEL
+
     def count_milestones(self, view: int) -> int:
-        """Return at how many signer counts this range reports. After a failed view, bytes outrank latency."""
-        count = (
-            min(MAX_MILESTONE_COUNT, MAX_RECEIVED_MILESTONE_COUNT // len(self.parent.children)) if self.parent else 0
-        )
+        """Return at how many signer counts this range reports. After a failed view, bytes outrank latency.
+
+        The signers of a cell scatter most, so most of the votes that wait for a milestone wait there.
+        """
+        is_fine = self.level == 1 and not view and self.is_in_deep_tree
+        max_count, max_received_count = MAX_DEEP_CELL_MILESTONE_COUNTS if is_fine else MAX_MILESTONE_COUNTS
+        count = min(max_count, max_received_count // len(self.parent.children)) if self.parent else 0
         return max(self.copy_count, count // 2 if view else count)
 
     def order_aggregators(self, set_index: int) -> list[int]:
@@ -256,6 +265,7 @@ class _AggregatorSelector:
         is_fast = _mark_fast_nodes(state, ids, planned_bytes_per_second)
         is_fastest = profiles.uplink_bytes_per_second >= MIN_FASTEST_UPLINK_SHARE * planned_bytes_per_second
         self._state, self._is_eligible = state, (is_eligible, is_eligible & profiles.is_public)  # By `needs_public`.
+        self._is_top = profiles.uplink_bytes_per_second >= MIN_TOP_UPLINK_SHARE * planned_bytes_per_second
         self._eligible_ids: dict[tuple[VoteRange, bool], IntegerArray] = {}
         self._ranks: IntegerArray = (
             _ABSENT_RANK * _mark_absent_nodes(state, SUSPECT_MISS_COUNT)
@@ -272,7 +282,9 @@ class _AggregatorSelector:
     def select_aggregators(self, item: VoteRange) -> list[int]:
         nodes = self._select_nodes(item, self._ranks)
         if item.parent is None:
-            nodes = _merge_root_sets(self._select_nodes(item, self._ranks ^ _FASTEST_RANK), nodes)
+            fast_ranks = self._ranks ^ _FASTEST_RANK
+            top_ranks = fast_ranks + _TOP_RANK * (item.is_in_deep_tree & ~self._is_top)
+            nodes = _merge_root_sets([self._select_nodes(item, top_ranks), self._select_nodes(item, fast_ranks), nodes])
         for node in nodes:
             self._ranks[node] += _ROLE_RANK
         return nodes
@@ -291,12 +303,11 @@ class _AggregatorSelector:
             source = source.parent
 
 
-def _merge_root_sets(fastest_nodes: Sequence[int], other_nodes: Sequence[int]) -> list[int]:
-    """Attackers can declare any rate, so the last member of each set is one of `other_nodes`."""
+def _merge_root_sets(sources: Sequence[Sequence[int]]) -> list[int]:
+    """Attackers can declare any rate, so each member of a set comes from another of `sources`, the fastest first."""
     nodes: list[int] = []
-    for index in range(len(other_nodes)):
-        source = other_nodes if index % COPY_COUNT == COPY_COUNT - 1 else fastest_nodes
-        nodes.append(next(node for node in source if node not in nodes))
+    for index in range(len(sources[0])):
+        nodes.append(next(node for node in sources[index % COPY_COUNT] if node not in nodes))
     return nodes
 
 
