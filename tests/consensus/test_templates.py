@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.consensus.effects import BlockEffect
+from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.exchange.epoch_exchange import BodyDue
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.overlay.broadcast import get_signed_content
@@ -76,3 +77,23 @@ def test_template_that_is_due_during_the_sync_of_its_parent_is_sent(simulation, 
     assert simulation.run_until(lambda: core.tip.state.epoch == 3)
     simulation.advance_time(0.1)
     assert core.consensus._templates.get(4)
+
+
+def list_events(simulation, name, epoch):
+    return [
+        item for item in simulation.monitor.records.events if (item.name, item.fields.get("epoch")) == (name, epoch)
+    ]
+
+
+@pytest.mark.parametrize("blocked_count", [0, 4])
+def test_leader_of_many_newcomers_proposes_only_if_they_delay_the_lock(simulation, leader, monkeypatch, blocked_count):
+    def skip_at_blocked_nodes(method):
+        return lambda item, value: (item.local.node_id in blocked_nodes and item.log.epoch == 4) or method(item, value)
+
+    blocked_nodes = [host.index for host in simulation.hosts if host is not leader][:blocked_count]
+    monkeypatch.setattr(Consensus, "_has_many_newcomers", lambda _: True)
+    for name in ("handle_delta_due", "_accept_derived_block"):
+        monkeypatch.setattr(Consensus, name, skip_at_blocked_nodes(getattr(Consensus, name)))
+    assert simulation.run_to_epoch(4)
+    assert simulation.monitor.chain[4].entry.certificate.topic.index == 0
+    assert len(list_events(simulation, "proposed", 4)) == bool(blocked_count)
