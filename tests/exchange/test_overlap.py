@@ -18,6 +18,7 @@ from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream, is_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk, ChunkKey
+from loom_mesh.network.messages import ResultVote
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint, classify_payload
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
@@ -97,12 +98,7 @@ def test_late_sketch_that_only_one_member_sends_fails_no_view(monkeypatch, seed)
     assert [simulation.monitor.chain[epoch].entry.certificate.topic.index for epoch in delays] == [0] * len(delays)
 
 
-@pytest.mark.parametrize("is_reserve_short", [False, True])
-def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock(
-    monkeypatch, is_reserve_short
-):
-    """With a short reserve for failed views, all sketches three blocks ahead wait for the lock."""
-    monkeypatch.setattr(Exchange, "_is_view_reserve_short", lambda _: is_reserve_short)
+def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock():
     simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
     times = defaultdict(dict)
     for time, host_index, name, fields in simulation.monitor.records.events:
@@ -115,7 +111,44 @@ def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after
         if times["released", epoch - 1][index] >= window_start_time:
             assert times["locked", epoch - 2].get(index, 0) <= release_time
         is_early.append(release_time < times["locked", epoch - 2].get(index, 0))
-    assert not any(is_early) if is_reserve_short else statistics.fmean(is_early) > 0.5
+    assert statistics.fmean(is_early) > 0.5
+
+
+def test_partial_averages_leave_three_blocks_ahead_only_after_the_lock(monkeypatch):
+    """The daily limit slows the blocks, so the first merges are attested before that lock."""
+    publish_chunk, early_keys = Channel.publish_chunk, []
+
+    def record_chunk(channel, route, data, sender, *arguments):
+        state, stream = channel.local.state, route.key.stream
+        is_partial = is_output_stream(stream) and channel.is_partial_average(stream)
+        if is_partial and sender == channel.node_id and route.key.index == state.epoch + 3:
+            early_keys.append((channel.node_id, state.epoch + 1, simulation.scheduler.now))
+        publish_chunk(channel, route, data, sender, *arguments)
+
+    monkeypatch.setattr(Channel, "publish_chunk", record_chunk)
+    mesh_settings = TWO_ROUNDS | {"group_count": 4, "max_fan_in": 2, "daily_traffic_bytes": 150_000_000}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=16))
+    assert simulation.run_to_epoch(12)
+    events = simulation.monitor.records.events
+    lock_times = {(host, fields["epoch"]): time for time, host, name, fields in events if name == "locked"}
+    assert early_keys
+    assert all(lock_times[node, epoch] <= time for node, epoch, time in early_keys)
+
+
+def test_merger_repeats_a_lost_vote_three_blocks_ahead(monkeypatch):
+    handle_message, retry_leads = Exchange.handle_message, set()
+
+    def drop_first_votes(exchange, sender, message):
+        is_merge_vote = isinstance(message, ResultVote) and message.role >= 4
+        if is_merge_vote and message.is_retry:
+            retry_leads.add(message.epoch - exchange._channel.local.state.epoch)
+        if not is_merge_vote or message.is_retry or message.epoch != 10:
+            handle_message(exchange, sender, message)
+
+    monkeypatch.setattr(Exchange, "handle_message", drop_first_votes)
+    mesh_settings = ONE_ROUND | {"group_count": 4, "daily_traffic_bytes": 100_000_000}
+    assert Simulation(create_small_config(mesh_settings, node_count=16)).run_to_epoch(10)
+    assert 3 in retry_leads
 
 
 def test_merger_without_bytes_for_optional_uploads_receives_sketches_three_blocks_ahead(monkeypatch):
