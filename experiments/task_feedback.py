@@ -1,4 +1,4 @@
-"""Compares rules for task sizes in a model of the pipeline without a network. See journal/merge-latency.md.
+"""Compares rules for task sizes in a model of the pipeline without a network. See journal/short-epoch-tasks.md.
 
 Each group has members with log-normal speeds, churn and the product's `TaskMeter`. Its sketch reaches the quorum after
 a normally distributed time. The speed-up follows from the fit of `cli.speedup_model`.
@@ -33,16 +33,26 @@ class Mesh(NamedTuple):
 class Rule(NamedTuple):
     counts_from_vote: bool = False  # Otherwise, lateness counts from the finalization of the base.
     max_attestation_delay: float = 1.25
-    measured_share: float = 0.91  # With 64 groups.
+    measured_share: float = 0.88  # With 64 groups, like the next one.
+    needed_time_margin: float = 0.0
 
 
 MESHES = (
-    Mesh(64, 63, 27, 16e6, 28, 3, 13, 2.3, 6.8),
-    Mesh(64, 63, 27, 16e6, 36, 3, 14, 2.3, 6.8),
-    Mesh(15, 34, 19, 8e6, 18, 1.5, 8, 1.2, 5.5),
-    Mesh(4, 16, 9, 4e6, 9, 1.5, 4, 1.2, 5),
+    Mesh(64, 63, 27, 16e6, 34, 3, 13.5, 2.3, 6.6),
+    Mesh(64, 63, 27, 16e6, 28, 2.5, 11.5, 2, 6.6),
+    Mesh(64, 63, 27, 16e6, 23, 2, 10, 1.7, 6.6),
+    Mesh(64, 63, 27, 16e6, 19, 2, 10, 1.7, 6.6),
+    Mesh(15, 34, 17, 8e6, 20, 1.5, 5.5, 1.2, 5.4),
+    Mesh(15, 34, 17, 8e6, 14, 1.5, 5, 1.2, 5.4),
+    Mesh(4, 16, 9, 4e6, 15, 1.5, 4.7, 1.2, 5),
 )
-RULES = Rule(), Rule(True, 1.1), Rule(True, 1.1, 0.97)
+RULES = (
+    Rule(measured_share=0.91, needed_time_margin=0.85),
+    Rule(measured_share=0.91),
+    Rule(),
+    Rule(measured_share=0.85),
+    Rule(counts_from_vote=True, max_attestation_delay=1.1),
+)
 
 
 def create_local_state(mesh):
@@ -62,6 +72,8 @@ def find_pace(speeds, threshold):
 
 
 def simulate_speedup(mesh, rule, seed):
+    """Return the speed-up and the mean epoch duration."""
+    task_meter.NEEDED_TIME_MARGINS = task_meter.NEEDED_TIME_MARGINS[0], rule.needed_time_margin
     task_meter.MAX_ATTESTATION_DELAY = rule.max_attestation_delay
     task_meter.MEASURED_SHARES = task_meter.MEASURED_SHARES[0], rule.measured_share
     generator, local, group_count = np.random.default_rng(seed), create_local_state(mesh), mesh.group_count
@@ -123,15 +135,16 @@ def simulate_speedup(mesh, rule, seed):
     epoch_seconds = (block_times[EPOCH_COUNT] - block_times[WARM_UP_EPOCHS]) / (EPOCH_COUNT - WARM_UP_EPOCHS)
     cost = BASE_COST + GROUP_COST * group_count**0.5 + BATCH_COST * token_count / mesh.target_token_count**0.5
     cost *= PAYLOAD_COST * (1 + EPOCHS_PER_RESET * reset_count / group_count / EPOCH_COUNT)
-    return token_count / epoch_seconds / TOKENS_PER_SECOND / cost
+    return token_count / epoch_seconds / TOKENS_PER_SECOND / cost, epoch_seconds
 
 
 def main():
     for mesh in MESHES:
         for rule in RULES:
             seeds = range(3 if mesh.group_count > 16 else 10)
-            speedup = np.mean([simulate_speedup(mesh, rule, seed) for seed in seeds])
-            print(f"{mesh.group_count} groups, exchange of {mesh.exchange_seconds} s, {rule}: S = {speedup:.3f}")
+            speedup, epoch_seconds = np.mean([simulate_speedup(mesh, rule, seed) for seed in seeds], axis=0)
+            print(f"{mesh.group_count} groups, exchange of {mesh.exchange_seconds} s, {rule}:", end=" ")
+            print(f"S = {speedup:.3f}, epochs of {epoch_seconds:.1f} s")
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ def run_pipeline(
     wait_seconds=0,
     group_count=4,
     attestation_seconds=0,
+    roofline_seconds=NETWORK_SECONDS / 2,
 ):
     """Return the declarations and the lateness after 30 epochs. A stall is a failed view in every second epoch."""
     times, attestation_time, overlap_count = [0.0] * depth, 0.0, max(1, depth - 1)
@@ -40,7 +41,7 @@ def run_pipeline(
         controls=SimpleNamespace(max_task_seconds=1000), registry=range(16), assignments=assignments
     )
     config = SimpleNamespace(min_task_seconds=min_seconds, pipeline_depth=depth)
-    plan = SimpleNamespace(roofline_epoch_seconds=NETWORK_SECONDS / 2, min_epoch_seconds=0)
+    plan = SimpleNamespace(roofline_epoch_seconds=roofline_seconds, min_epoch_seconds=0)
     timing = SimpleNamespace(apply_seconds=apply_seconds, estimate_phase_seconds=lambda _: NETWORK_SECONDS / 4)
     local = SimpleNamespace(state=state, config=config, plan=plan, timing=timing)
     return meter.create_declarations(local), is_late
@@ -66,9 +67,10 @@ def test_wait_for_a_slower_group_does_not_sustain_a_long_duration(wait_seconds, 
     assert declaration.milliseconds == pytest.approx(1000 * expected_seconds, abs=1)
 
 
-def test_many_groups_shorten_tasks_that_pace_the_mesh():
-    (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, group_count=64)
-    assert declaration.milliseconds == pytest.approx(9100, abs=1)
+@pytest.mark.parametrize("roofline_seconds", [5, 10, 100])
+def test_many_groups_shorten_tasks_that_pace_the_mesh(roofline_seconds):
+    (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, group_count=64, roofline_seconds=roofline_seconds)
+    assert declaration.milliseconds == pytest.approx(8800, abs=1)
 
 
 def test_delay_of_the_attestation_is_no_lateness_of_a_short_task():
