@@ -114,9 +114,13 @@ def test_node_that_follows_the_blocks_without_their_weights_is_stalled(monkeypat
     simulation.advance_time(100.001)
     core = simulation.hosts[-1].process.core
     monkeypatch.setattr(downloads.Channel, "fetch_blob", lambda *arguments: None)  # No peer has the data.
-    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 30)
-    assert core.tip.state.epoch == 0 and core.ledger.state.epoch >= simulation.monitor.latest_state.epoch - 5
-    assert "slow to send" in core.get_status().stall_reason
+    # The download of the old blocks is progress, and its duration depends on the draws.
+    assert simulation.run_until(lambda: core.ledger.state.epoch >= simulation.monitor.latest_state.epoch - 2, 150)
+    first_epoch = simulation.monitor.latest_state.epoch + 10
+    for epoch in range(first_epoch, first_epoch + 5):
+        assert simulation.run_to_epoch(epoch)
+        assert core.tip.state.epoch == 0 and core.ledger.state.epoch >= epoch - 5
+        assert "slow to send" in core.get_status().stall_reason
 
 
 @pytest.mark.slow

@@ -1,10 +1,14 @@
 """A node reports that it is caught up only while it has recent evidence, and no false claim keeps it from voting."""
 
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
 from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import SendMessage
+from loom_mesh.sync.recency import poller
+from loom_mesh.sync.recency.tip_evidence import LIFETIME_EPOCHS
 from loom_mesh.testbed.simulator.config import Fault
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -43,6 +47,23 @@ def test_tip_stays_current_while_the_other_nodes_cannot_form_a_quorum(node_count
     for _ in range(100):
         simulation.advance_time(1)
         assert all(map(is_caught_up, simulation.hosts[stopped_count:]))
+
+
+@pytest.mark.slow
+def test_node_that_signs_no_certificate_is_current_until_it_is_cut_off(monkeypatch):
+    monkeypatch.setattr(poller, "MAX_WITNESS_COUNT", 0)  # As among 40 or more nodes.
+    simulation = Simulation(create_small_config({"daily_traffic_bytes": 500_000_000}, node_count=16))
+    host = simulation.hosts[0]
+    assert simulation.run_to_epoch(8)
+    host_poller = host.process.core.services.poller
+    host_poller.record_commit_certificate, host_poller.send_poll = Mock(), Mock(wraps=host_poller.send_poll)
+    while simulation.monitor.latest_state.epoch < 32:
+        simulation.advance_time(1)
+        assert is_caught_up(host)
+    assert 0 < host_poller.send_poll.call_count < 24
+    simulation.faults.schedule_fault(Fault(simulation.scheduler.now, "partition", (0,)))
+    assert simulation.run_until(lambda: not is_caught_up(host))
+    assert simulation.monitor.latest_state.epoch - host.process.core.tip.state.epoch <= LIFETIME_EPOCHS + 1
 
 
 def test_member_without_a_vote_log_does_not_confirm_an_outdated_tip():

@@ -135,11 +135,14 @@ class Poller:
         state, ledger = self._local.state, self._ledger
         if state.is_finished:
             return ledger.tip_epoch >= 0
+        min_time = self._outbox.time() - get_lifetime_seconds(self._local)
+        # A node that signs no certificate extends one observation by the pace, and polls only once its base expires.
+        is_recent = state.epoch > 0 and self._recency.estimate_time(state.epoch) >= min_time
         return (
             ledger.is_caught_up
             and ledger.tip_epoch >= max(0, ledger.certified_epoch - MAX_BASE_LAG_EPOCHS)
             and self._local.node_id not in state.banned
-            and not self._count_missing_witnesses(self._outbox.time() - get_lifetime_seconds(self._local))
+            and (is_recent or not self._count_missing_witnesses(min_time))
         )
 
     def record_commit_vote(self, topic: Topic) -> None:
