@@ -24,13 +24,13 @@ from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.corpus_passes import print_with_corpus_passes
 from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.forecast import Forecast, estimate_join_seconds, estimate_run
-from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate
+from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_warning
 from loom_mesh.cli.options import parse_count, parse_path, parse_rate
 from loom_mesh.cli.run_file import (
     RunSettings,
     convert_run_file,
     estimate_tokens_per_second,
-    infer_tokens_per_second,
+    has_estimated_task_size,
     replace_node_count,
 )
 from loom_mesh.cli.speedup_model import SPEED_SIGMA, count_target_tokens, estimate_pace_share
@@ -69,6 +69,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     (config, planned_speed), node_count, scenario = _load_config(arguments.config, arguments.node_count)
     plan = create_plan(config, node_count)
     speed = arguments.tokens_per_second or planned_speed
+    if _is_genesis(arguments.config) and not (arguments.tokens_per_second or has_estimated_task_size(config)):
+        print_warning(
+            f"a genesis stores no speed, so this forecast assumes {speed:,.0f} tokens/s; "
+            "if the run file sets node_tokens_per_second, pass that value as --tokens-per-second"
+        )
     downlink = arguments.node_downlink or (scenario and (scenario.network.downlink_bits_per_second or math.inf)) or 0
     forecast = estimate_run(config, plan, speed, downlink / 8)
     fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast, arguments.downlink)
@@ -82,12 +87,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def _is_genesis(path: Path) -> bool:
+    return path.suffix.lower() == ".json"
+
+
 def _load_config(path: Path, node_count: int | None) -> tuple[RunSettings, int, Scenario | None]:
     """Return the settings of the genesis, the number of its founders, and the scenario if `path` is one."""
-    if path.suffix.lower() == ".json":
+    if _is_genesis(path):
         genesis = read_json(path, Genesis)
         config = replace_node_count(genesis.config, node_count or genesis.plan.node_count, path)
-        return RunSettings(config, infer_tokens_per_second(config)), len(genesis.members), None
+        return RunSettings(config, estimate_tokens_per_second(config.model)), len(genesis.members), None
     if (document := parse_toml(path)).keys() >= {"node_count", "duration_epochs"}:
         from loom_mesh.testbed.hosts import create_run_config  # It imports the whole node.
 

@@ -35,13 +35,10 @@ def estimate_tokens_per_second(model: ModelConfig) -> float:
     return speed / max(model.parameter_count, MIN_EFFECTIVE_PARAMETER_COUNT)
 
 
-def infer_tokens_per_second(config: RunConfig) -> float:
-    """Return the speed that the settings of a genesis imply. A task of a fixed size has none, so it is the model's."""
-    speed, seconds = estimate_tokens_per_second(config.model), config.mesh.task_seconds
-    token_count = config.training.get_task_token_count(config.model)
-    if seconds and abs(speed * seconds - token_count) >= config.model.sequence_length:
-        return token_count / seconds
-    return speed
+def has_estimated_task_size(config: RunConfig) -> bool:
+    """Return False if the run file has stated a speed or a task size. A genesis does not record which."""
+    estimated_count = estimate_tokens_per_second(config.model) * (config.mesh.task_seconds or 0)
+    return abs(estimated_count - config.training.get_task_token_count(config.model)) < config.model.sequence_length
 
 
 def read_run_config(
