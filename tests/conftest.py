@@ -52,6 +52,7 @@ from loom_mesh.learning.training_config import TrainingConfig
 from loom_mesh.network.udp import format_address
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.storage.archive import Archive
+from tests.ports import acquire_port
 
 
 def list_sketch_leaves(updates, groups):
@@ -194,6 +195,13 @@ class StoredChain:
         votes = [key.sign_message(build_vote_message(run_id, topic, digest)) for key in self.keys]
         aggregate = Aggregate(encode_mask(2 ** len(votes) - 1), self.archive.rules.scheme.combine_signatures(votes))
         return LedgerEntry(block, Certificate(topic, digest, aggregate), body, manifest)
+
+
+@pytest.fixture
+def reserve_port():
+    """Return a function that reserves a loopback port until the test ends."""
+    with contextlib.ExitStack() as cleanup:
+        yield functools.partial(acquire_port, cleanup)
 
 
 @pytest.fixture

@@ -1,6 +1,5 @@
 import os
 import shutil
-import socket
 import subprocess
 import time
 
@@ -30,12 +29,11 @@ def find_program():
 
 
 @pytest.fixture
-def start_proxy(find_program, tmp_path, request):
+def start_proxy(find_program, reserve_port, tmp_path, request):
     """Return a function that puts nginx, with a path prefix and a password, in front of a URL."""
 
     def start(url):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        port = reserve_port()
         (tmp_path / "nginx.conf").write_text(NGINX_CONFIG.format(port=port, url=url))
         (tmp_path / "users").write_text("ada:{PLAIN}secret\n")
         process = subprocess.Popen([find_program("nginx"), "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"])

@@ -30,7 +30,7 @@ MARKUP_NAME = "<img src=x onerror=alert(1)>"
 
 
 @pytest.fixture
-def browser(find_program):
+def browser(find_program, reserve_port):
     chromium, chromedriver = find_program("chromium"), find_program("chromedriver")
     options = webdriver.ChromeOptions()
     options.binary_location = chromium
@@ -39,7 +39,7 @@ def browser(find_program):
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
     if hasattr(os, "geteuid") and os.geteuid() == 0:
         options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options=options, service=webdriver.ChromeService(chromedriver)) as driver:
+    with webdriver.Chrome(options=options, service=webdriver.ChromeService(chromedriver, reserve_port())) as driver:
         yield driver
 
 
@@ -71,7 +71,7 @@ def test_dashboard_follows_the_chain_and_shows_names_as_text(create_stored_chain
     wait_for_text(
         browser, "alerts", "epoch 2 failed replay.\nWarning: the key is in use twice.\nStalled for 0 s: no quorum"
     )
-    assert len(browser.find_elements(By.CSS_SELECTOR, "#loss-chart circle")) == 5
+    WebDriverWait(browser, 120, 0.1).until(lambda _: len(browser.find_elements(By.CSS_SELECTOR, "circle")) == 5)
     assert browser.find_element(By.ID, "refusals").text == "2\N{EN DASH}3 offline\n1 too late"
     assert browser.find_elements(By.TAG_NAME, "img") == []
     assert browser.get_log("browser") == []
@@ -89,13 +89,12 @@ def test_every_offence_has_a_description(create_stored_chain, start_api, browser
 
 
 def test_alarm_of_a_real_audit_reaches_the_dashboard(start_api, browser):
-    simulation = Simulation(create_small_config({"audit_fraction": 1, "audit_run_epochs": 1}))
+    # Half of the nodes are hostile. In a second era they could capture both groups, and get honest members banned.
+    simulation = Simulation(create_small_config({"audit_fraction": 1, "audit_run_epochs": 1, "era_epochs": 1000}))
     for node_id in simulation.monitor.latest_state.assignments[0].era.groups[0]:
         simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig(("forge", "stall_audits")))
     assert simulation.run_until(lambda: "forgery" in dict(simulation.monitor.latest_state.banned.values()))
-    # Half of the nodes are hostile, so they also capture later groups, and get honest members banned.
-    registered_hosts = [simulation.hosts[node_id] for node_id in simulation.monitor.latest_state.registry]
-    core = next(host.process.core for host in registered_hosts if not host.adversary)
+    core = next(host.process.core for host in simulation.hosts if not host.adversary)
     assert simulation.run_until(lambda: "forgery" in dict(core.tip.state.banned.values()))
     node = SimpleNamespace(tip=core.tip, archive=core.archive, get_status=core.get_status, fetch_epoch=None)
     node.learner = HashLearner(simulation.config.checkpoint_bytes)

@@ -27,6 +27,7 @@ from loom_mesh.errors import ChainError
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.network.messages import LossReport
+from tests.idle_time_loop import run_in_idle_time
 
 
 @pytest.fixture(autouse=True)
@@ -158,7 +159,7 @@ def test_time_share_does_not_delay_the_divergence_alarm(create_stored_chain, mon
                 if "divergence" in monitor.get_status().training.alarms:
                     return epoch_count
 
-    assert asyncio.run(count_epochs_until_alarm()) in range(1, 11)
+    assert run_in_idle_time(count_epochs_until_alarm()) in range(1, 11)
     assert evaluations.count(max(evaluations)) == 3
 
 

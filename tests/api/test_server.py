@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import functools
 import http.client
 import json
 import re
@@ -237,15 +236,16 @@ def test_slow_replay_times_out_and_repeated_requests_continue_it(stored_chain, s
     for epoch in (1, 2, 3):
         delete_part(stored_chain, epoch)
     url = start_api(stored_chain)
-    stream_weights = functools.partial(http_client.stream_response, url, "/v1/checkpoints/3/weights", 2**30)
+    request = url, "/v1/checkpoints/3/weights", 2**30, 120
     try:
-        with pytest.raises(http_client.NodeBusyError, match="lacks the delta of epoch 1"):
-            next(stream_weights(timeout_seconds=2))
+        for _ in range(2):
+            with pytest.raises(http_client.NodeBusyError, match="lacks the delta of epoch 1"):
+                next(http_client.send_request(*request))
         assert send_request(url, "/v1/checkpoints/5/weights")[0] == 200
     finally:
         can_continue.set()
     expected = b"".join(learner.serialize_checkpoint(stored_chain.tips[3].checkpoint))
-    assert b"".join(stream_weights(timeout_seconds=120)) == expected
+    assert b"".join(http_client.stream_response(*request)) == expected
     assert replayed_tasks == [(epoch, group) for epoch in (1, 2, 3) for group in (0, 1)]
 
 

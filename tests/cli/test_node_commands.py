@@ -4,7 +4,6 @@ import contextlib
 import json
 import re
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -43,12 +42,6 @@ def start_node():
         yield start
 
 
-def find_free_udp_port():
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
 def wait_for_log(process, name, pattern):
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not re.search(pattern, log := Path(f"{name}.log").read_text(errors="replace")):
@@ -56,9 +49,17 @@ def wait_for_log(process, name, pattern):
         time.sleep(0.1)
 
 
+def run_doctor(run_loom, options, timeout_pattern):
+    """Return the first result that does not match `timeout_pattern`. A node on a saturated machine can reply late."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while re.search(timeout_pattern, (result := run_loom(f"doctor --device numpy {options}")).stdout):
+        assert time.monotonic() < deadline, result.stdout
+    return result
+
+
 @pytest.mark.slow
-def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start_node):
-    address = f"127.0.0.1:{find_free_udp_port()}"
+def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start_node, reserve_port):
+    address = f"127.0.0.1:{reserve_port()}"
     run_loom(f"keygen --name ada --advertise {address} --data-directory ada")
     run_loom("keygen --name bob --data-directory bob")
     run_loom("keygen --name cyd --data-directory cyd")
@@ -70,7 +71,7 @@ def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start
     assert run_loom("admit cyd/member.json --source ada").exit_status == 0
     assert json.loads(Path("cyd/member.ticket.json").read_bytes())["ticket"]["trusted_epoch"] > 0
     join_options = f"--ticket cyd/member.ticket.json --peer {address}"
-    result = run_loom(f"doctor --device numpy --data-directory cyd {join_options}")
+    result = run_doctor(run_loom, f"--data-directory cyd {join_options}", "no answer from|of the planned tasks")
     assert (result.exit_status, "1 of 1 answered" in result.stdout) == (0, True), result.stdout
     assert re.search("speed .* of the run: ", result.stdout), result.stdout
     for options in (join_options, ""):
@@ -83,8 +84,8 @@ def test_volunteer_joins_with_a_ticket_earns_credit_and_restarts(run_loom, start
 
 
 @pytest.fixture
-def founder(run_loom, start_node):
-    run_loom(f"keygen --name ada --advertise 127.0.0.1:{find_free_udp_port()} --data-directory ada")
+def founder(run_loom, start_node, reserve_port):
+    run_loom(f"keygen --name ada --advertise 127.0.0.1:{reserve_port()} --data-directory ada")
     assert run_loom("init run.toml ada/member.json").exit_status == 0
     process = start_node("ada", "--genesis genesis.json")
     wait_for_log(process, "ada", "credited updates: [1-9]")
@@ -108,7 +109,7 @@ def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody
         (name, start_node(name, f"--invitation {line}")) for name, line in [("cyd", used), ("dan", revoked)]
     ]:
         wait_for_log(process, name, "invitation")
-    assert "2 nodes" in Path("ada.log").read_text().splitlines()[-1]
+    assert re.findall(r"; (\d+) nodes;", Path("ada.log").read_text())[-1] == "2"
     assert "damaged" in run_loom(f"node --invitation {used[:-9]}").stderr
 
 
@@ -116,12 +117,8 @@ def test_volunteer_joins_a_single_founder_with_one_invitation_that_admits_nobody
 @pytest.mark.parametrize("invitation_state", ["used", "revoked", "rotated", "rotated ticket"])
 def test_doctor_fails_an_invitation_that_admits_no_key(run_loom, start_node, founder, invitation_state):
     def check_admission(name):
-        """Return the first level that rests on a reply. A founder on a saturated machine can miss the timeout."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            output = run_loom(f"doctor --device numpy --data-directory {name} {option}").stdout
-            if not re.search("no peer has reported|unless it is revoked", output):
-                return re.findall(r"^(\w+) +admission ", output, re.MULTILINE)
+        result = run_doctor(run_loom, f"--data-directory {name} {option}", "no peer has reported|unless it is revoked")
+        return re.findall(r"^(\w+) +admission ", result.stdout, re.MULTILINE)
 
     invitation = run_loom("invite --source ada").stdout.strip()
     option, checked_name = f"--invitation {invitation}", "cyd"
@@ -166,8 +163,8 @@ def test_steered_and_upgraded_run_keeps_one_chain_that_verifies(run_loom, start_
 
 
 @pytest.mark.slow
-def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_options(run_loom, start_node):
-    names, ports = ("ada", "bob", "cyd"), [find_free_udp_port() for _ in range(3)]
+def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_options(run_loom, start_node, reserve_port):
+    names, ports = ("ada", "bob", "cyd"), [reserve_port() for _ in range(3)]
     for name, options in zip(names, [f"--advertise 127.0.0.1:{ports[0]}", "", ""], strict=True):
         run_loom(f"keygen --data-directory {name} {options}")
     run_loom("init run.toml", *(f"{name}/member.json" for name in names))
@@ -182,7 +179,7 @@ def test_run_resumes_when_its_only_public_node_moves_and_peers_report_wrong_opti
     closed_port_options = f"{peer_option} --listen 127.0.0.1:0 --advertise 127.0.0.1:{ports[2]}"
     moved = start_node("ada", f"--advertise 127.0.0.1:{ports[1]}")
     wait_for_log(moved, "ada", "peer address")
-    report = run_loom(f"doctor --device numpy --data-directory cyd {closed_port_options}").stdout
+    report = run_doctor(run_loom, f"--data-directory cyd {closed_port_options}", r"\n\w+ +port +(?! |IPv4)").stdout
     assert re.search("warn +port +IPv4 public.*no peer reached the advertised address", report), report
     start_node("bob", f"{peer_option} --outbound-only")
     wait_for_log(start_node("cyd", closed_port_options), "cyd", "no peer reached the advertised address")

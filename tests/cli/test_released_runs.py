@@ -31,7 +31,6 @@ from loom_mesh.consensus.vote_log import VoteLog
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.numpy_backend import NumpyBackend
-from loom_mesh.network.udp import UdpSocket
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.first_start import use_vote_log
 from loom_mesh.node.identity import read_genesis
@@ -181,7 +180,7 @@ def test_node_that_stopped_earlier_can_replace_its_own_successor(directory, run_
 @pytest.mark.slow
 @pytest.mark.parametrize("has_vote_logs", [True, False])
 def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_weights(
-    stored_chain, run_loom, has_vote_logs
+    stored_chain, run_loom, reserve_port, has_vote_logs
 ):
     """A key without a log may be the backup of a founder that has voted in the successor, so it needs --first-start."""
     directories = [stored_chain.directory, DataDirectory(Path("empty"))]
@@ -192,8 +191,7 @@ def test_successor_after_a_lost_quorum_trains_on_although_a_founder_lacks_the_we
         if has_vote_logs:
             with directory.open_store() as store, use_vote_log(directory, store):
                 store.write_batch({VOTE_LOG_KEY: msgspec.msgpack.encode(VoteLog(7))})
-        with contextlib.closing(UdpSocket(("127.0.0.1", 0))) as udp_socket:
-            write_json(Path(f"{index}.json"), create_member(key, f"node{index}", udp_socket.local_address))
+        write_json(Path(f"{index}.json"), create_member(key, f"node{index}", ("127.0.0.1", reserve_port())))
     result = run_loom("migrate --config run.toml --device numpy", directories[0].path, "--members", "0.json", "1.json")
     assert result.exit_status == 0, result.stderr
     results = [result, run_loom("migrate --device numpy empty --genesis", directories[0].genesis_path)]

@@ -2,9 +2,9 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -28,6 +28,19 @@ pytestmark = [pytest.mark.slow, pytest.mark.skipif(sys.platform == "win32", reas
 
 TIMEOUT_SECONDS = 300
 NEXT_PROTOCOL = PROTOCOL_VERSION + 1
+# A node that was started with HELD_STEP never passes that step of the upgrade, so that a test can kill it there.
+BUILD_SCRIPT = """#!/bin/sh
+case "$HELD_STEP $1" in
+    "takeover --version") exit 1;;
+    "start node") exec sleep 3600;;
+esac
+PYTHONPATH="{directory}" exec "{python}" -m loom_mesh "$@"
+"""
+HELD_COMMIT = """
+if os.environ.get("HELD_STEP") == "commit":
+    import time
+    commit_successor = lambda *arguments: time.sleep(3600)
+"""
 
 
 def create_build(directory, protocol_version):
@@ -36,15 +49,18 @@ def create_build(directory, protocol_version):
     (package / "__init__.py").write_text(
         f'__version__ = "9.{protocol_version}"\nPROTOCOL_VERSION = {protocol_version}\n'
     )
+    with (package / "cli/migration/switch.py").open("a") as module:
+        module.write(HELD_COMMIT)
     executable = directory / "loom"
-    executable.write_text(f'#!/bin/sh\nPYTHONPATH="{directory}" exec "{sys.executable}" -m loom_mesh "$@"\n')
+    executable.write_text(BUILD_SCRIPT.format(directory=directory, python=sys.executable))
     executable.chmod(0o755)
     return executable
 
 
 class Mesh:
-    def __init__(self, run_loom, cleanup):
-        self._run_loom, self._cleanup, self.processes, self._options = run_loom, cleanup, {}, {}
+    def __init__(self, run_loom, reserve_port, cleanup):
+        self._run_loom, self._reserve_port, self._cleanup = run_loom, reserve_port, cleanup
+        self.processes, self._options = {}, {}
 
     def run_command(self, command, *arguments):
         result = self._run_loom(command, *arguments)
@@ -52,18 +68,17 @@ class Mesh:
         return result.stdout
 
     def create_key(self, name, is_public, options="--genesis genesis.json"):
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-            probe.bind(("127.0.0.1", 0))
-            address_option = f"--advertise 127.0.0.1:{probe.getsockname()[1]}" if is_public else ""
+        address_option = f"--advertise 127.0.0.1:{self._reserve_port()}" if is_public else ""
         self.run_command(f"keygen --name {name} --data-directory {name} {address_option}")
         self._options[name] = options + " --outbound-only" * (not is_public)
 
-    def start_nodes(self, *names):
+    def start_nodes(self, *names, held_step=""):
         """Every start uses this build, and the options of the first one."""
         for name in names:
             command = f"node --device numpy --api 127.0.0.1:0 --data-directory {name} {self._options[name]}"
+            arguments = [sys.executable, "-m", "loom_mesh", *command.split()]
             with open(f"{name}.log", "w") as log:
-                process = subprocess.Popen([sys.executable, "-m", "loom_mesh", *command.split()], stderr=log)
+                process = subprocess.Popen(arguments, stderr=log, env=os.environ | {"HELD_STEP": held_step})
             self.processes[name] = self._cleanup.enter_context(process)
             self._cleanup.callback(process.kill)
 
@@ -109,9 +124,9 @@ class Mesh:
 
 
 @pytest.fixture
-def mesh(run_loom):
+def mesh(run_loom, reserve_port):
     with contextlib.ExitStack() as cleanup:
-        yield Mesh(run_loom, cleanup)
+        yield Mesh(run_loom, reserve_port, cleanup)
 
 
 def read_run(name):
@@ -221,7 +236,8 @@ def test_two_upgrades_survive_kills_and_the_departure_of_every_founder_with_an_a
     for name in members:
         mesh.create_key(name, is_public=name in ("bob", "cyd"), options=f"--ticket {name}/member.ticket.json")
         mesh.run_command(f"admit {name}/member.json --source ada")
-    mesh.start_nodes(*members)
+    for name, held_step in zip(members, ("start", "commit", "takeover", "takeover"), strict=True):
+        mesh.start_nodes(name, held_step=held_step)
     for name in members:
         mesh.wait_for_log(name, "credited updates: [1-9]")
     mesh.kill_nodes("ada")

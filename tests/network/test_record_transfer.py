@@ -8,6 +8,7 @@ import pytest
 from loom_mesh.network import record_transfer
 from loom_mesh.network.record_transfer import CHUNK_BYTES, RecordServer, fetch_record
 from loom_mesh.network.udp import UdpSocket
+from tests.idle_time_loop import run_in_idle_time
 
 NAME, RECORD = b"12345678e", bytes(range(256)) * 20
 CLIENT_ADDRESS = ("127.0.0.1", 28001)
@@ -59,5 +60,4 @@ def test_transfer_survives_loss_duplicates_and_throttling(monkeypatch, name, max
             udp_socket.start_receiving(asyncio.get_running_loop(), handle_request)
             return await fetch_record(udp_socket.local_address, name, max_bytes)
 
-    with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
-        assert runner.run(transfer_record()) == expected
+    assert run_in_idle_time(transfer_record()) == expected

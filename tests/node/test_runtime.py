@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, closing
+from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -66,14 +66,14 @@ class NodeProcess:
 
 
 @pytest.fixture
-def nodes(request, tmp_path):
+def nodes(request, reserve_port, tmp_path):
     """Yield a mesh that has finalized some epochs, and finally check that no epoch ever had two hashes."""
     host = getattr(request, "param", "127.0.0.1")
     try:
-        with ExitStack() as stack:
-            addresses = [stack.enter_context(closing(UdpSocket((host, 0)))).local_address for _ in range(PROCESS_COUNT)]
+        UdpSocket((host, 0)).close()
     except OSError:
         pytest.skip(f"{host} is not configured")
+    addresses = [(host, reserve_port()) for _ in range(PROCESS_COUNT)]
     nodes = [NodeProcess(tmp_path / f"nœud {index}") for index in range(PROCESS_COUNT)]
     members = [
         create_member(NodeKey(create_key_file(node.directory.key_path, bytes([index]) * 32)), f"node{index}", address)

@@ -22,6 +22,7 @@ from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.upgrade_proofs import UpgradeProofs
 from loom_mesh.node.upgrade_records import RecordKind, RecordPeers, UpgradeRecords, UpgradeRecordServer
 from tests.cli.test_upgraded_genesis import NAMES, derive_genesis
+from tests.idle_time_loop import run_in_idle_time
 from tests.node.test_upgrade_watcher import LAST_EPOCH, create_ready_chain
 
 QUORUM = 5
@@ -75,7 +76,7 @@ def run_successor(chain, tmp_path, is_restored):
         tasks = [asyncio.create_task(node.complete_records()) for node in nodes]
         await asyncio.wait_for(tasks[0], 60)
 
-    asyncio.run(run_nodes())
+    run_in_idle_time(run_nodes())
     return UpgradeRecords(DataDirectory(tmp_path / NAMES[0]), chain.genesis.run_id)
 
 

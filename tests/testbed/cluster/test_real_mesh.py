@@ -19,7 +19,6 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.main import main
 from loom_mesh.learning.data.config import DataConfig
-from loom_mesh.network.udp import format_address
 from loom_mesh.node.core import NodeCore
 from loom_mesh.node.services import Services
 from loom_mesh.testbed.checker.history import (
@@ -52,7 +51,6 @@ from loom_mesh.testbed.cluster.sharing.queries import TaskQuery
 from loom_mesh.testbed.emulation.links import EncapsulatingSocket
 from loom_mesh.testbed.emulation.processes import run_in_background
 from loom_mesh.testbed.scenario import CpuConfig, Fault
-from tests.testbed.cluster.addresses import find_free_addresses
 
 SCENARIO = """
 node_count = 4
@@ -273,7 +271,7 @@ def test_nodes_that_discard_an_old_delta_break_p1_unless_they_restore_a_copy(
 
 
 @pytest.mark.slow
-def test_probe_makes_no_node_fetch_an_epoch_that_enough_disks_hold(scenario_path, tmp_path, monkeypatch):
+def test_probe_makes_no_node_fetch_an_epoch_that_enough_disks_hold(scenario_path, reserve_port, tmp_path, monkeypatch):
     """The first machine has one of its two copies, and both machines together have three."""
 
     def create_core(settings, environment):
@@ -290,7 +288,7 @@ def test_probe_makes_no_node_fetch_an_epoch_that_enough_disks_hold(scenario_path
     monkeypatch.setattr("loom_mesh.sync.history.repair.History.handle_tick", lambda *_: None)
     monkeypatch.setattr(NodeCore, "fetch_epoch", lambda *_, **__: (tmp_path / "fetched").touch())
     scenario = replace(read_scenario(scenario_path), duration_epochs=3, faults=())
-    options = LaunchOptions(tmp_path, hosts=tuple(find_free_addresses(2)), core_count=1)
+    options = LaunchOptions(tmp_path, hosts=tuple(("127.0.0.1", reserve_port()) for _ in range(2)), core_count=1)
     with run_in_background(lambda: run_machine(scenario, dataclasses.replace(options, machine_index=1))):
         report = run_machine(scenario, options)
     assert list_failures(report) == [] and not (tmp_path / "fetched").exists()
@@ -428,8 +426,9 @@ def start_launcher(scenario_path, output_directory, *arguments):
             process.kill()
 
 
-def find_free_hosts(count):
-    return ",".join(map(format_address, find_free_addresses(count)))
+@pytest.fixture
+def reserve_hosts(reserve_port):
+    return lambda count: ",".join(f"127.0.0.1:{reserve_port()}" for _ in range(count))
 
 
 def is_running(process):
@@ -440,10 +439,10 @@ def is_running(process):
 
 @pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux ends the children of a killed process")
-def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, tmp_path):
+def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, reserve_hosts, tmp_path):
     arguments = [
         "--hosts",
-        find_free_hosts(2),
+        reserve_hosts(2),
         "--set",
         'network.mode="auto"',
         "--set",
@@ -469,10 +468,12 @@ def test_two_machines_form_one_mesh_and_one_resumes_after_a_kill(scenario_path, 
 
 
 @pytest.mark.slow
-def test_sigterm_at_one_of_four_sharing_machines_ends_the_run_with_a_checked_report(scenario_path, tmp_path):
+def test_sigterm_at_one_of_four_sharing_machines_ends_the_run_with_a_checked_report(
+    scenario_path, reserve_hosts, tmp_path
+):
     settings = ["faults=[]", "node_count=8", "duration_epochs=1000", "cpu.shares_results=true", "mesh.group_count=2"]
     settings += ["mesh.max_hostile_fraction=0", "validation_interval_epochs=2"]
-    arguments = ["--hosts", find_free_hosts(4), *(f"--set={item}" for item in settings)]
+    arguments = ["--hosts", reserve_hosts(4), *(f"--set={item}" for item in settings)]
     with contextlib.ExitStack() as stack:
         launchers = [
             stack.enter_context(start_launcher(scenario_path, tmp_path / index, *arguments, "--machine-index", index))

@@ -20,7 +20,6 @@ from loom_mesh.testbed.cluster.sharing.queries import DeltaQuery, TaskQuery, enc
 from loom_mesh.testbed.cluster.sharing.service import ResultService
 from loom_mesh.testbed.cluster.sharing.signatures import SharedScheme
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
-from tests.testbed.cluster.addresses import find_free_addresses
 
 pytestmark = pytest.mark.skipif(sys.platform == "win32", reason="the test bed forks")
 
@@ -31,8 +30,8 @@ SETTINGS = EpochSettings(1, 1, 100, 100, 100, 1, 1.0, None)
 
 
 @pytest.fixture
-def hosts():
-    return find_free_addresses(3)
+def hosts(reserve_port):
+    return [("127.0.0.1", reserve_port()) for _ in range(3)]
 
 
 @pytest.fixture
