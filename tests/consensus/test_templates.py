@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from loom_mesh.consensus.effects import BlockEffect
 from loom_mesh.consensus.hotstuff import Consensus
-from loom_mesh.exchange.epoch_exchange import BodyDue
+from loom_mesh.exchange.epoch_exchange import BodyDue, EpochExchange
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.overlay.broadcast import get_signed_content
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -97,3 +97,35 @@ def test_leader_of_many_newcomers_proposes_only_if_they_delay_the_lock(simulatio
     assert simulation.run_to_epoch(4)
     assert simulation.monitor.chain[4].entry.certificate.topic.index == 0
     assert len(list_events(simulation, "proposed", 4)) == bool(blocked_count)
+
+
+@pytest.fixture
+def two_round_simulation():
+    mesh_settings = {"group_count": 9, "max_fan_in": 3, "max_direct_group_count": 0, "max_hostile_fraction": 0}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=18))
+    assert simulation.run_to_epoch(3)
+    assert simulation.monitor.latest_state.assignments[0].era.exchange.topology.round_count == 2
+    return simulation
+
+
+def test_second_leader_with_the_delta_of_two_rounds_awaits_no_overdue_template(two_round_simulation, monkeypatch):
+    simulation, sign_template = two_round_simulation, Consensus.sign_template
+
+    def withhold_template(consensus, epoch, body_digest, on_signed):
+        sign_template(consensus, epoch, body_digest, on_signed if epoch != 6 else lambda _: None)
+
+    monkeypatch.setattr(Consensus, "sign_template", withhold_template)
+    assert simulation.run_to_epoch(6)
+    assert simulation.monitor.chain[6].entry.block.view == 1 and simulation.monitor.chain[6].entry.manifest
+    (proposal,) = list_events(simulation, "proposed", 6)
+    events = list_events(simulation, "finalized", 5) + list_events(simulation, "applied", 6)
+    ready_time = max(item.time for item in events if item.host_index == proposal.host_index)
+    timing = simulation.hosts[proposal.host_index].process.core.local.timing
+    assert proposal.time - ready_time < timing.estimate_phase_seconds(len(simulation.hosts))
+
+
+def test_leader_of_two_rounds_signs_its_template_although_it_has_seen_no_result(two_round_simulation, monkeypatch):
+    simulation = two_round_simulation
+    monkeypatch.setattr(EpochExchange, "_record_evidence", lambda _: None)
+    assert simulation.run_to_epoch(7)
+    assert list_events(simulation, "template_received", 7) and not list_events(simulation, "proposed", 7)

@@ -25,6 +25,8 @@ LEADER_SKEW_DELTAS = 1.5
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 2.5
 # From the second block of view 0. A lock must arrive before the next proposal, so aggregators drop the votes earlier.
 SPLIT_VOTE_PHASES, SPLIT_VIEW_PHASES = 1.25, 2
+# From the parent's block until a template is overdue. The second leader goes first, since its proposal must travel.
+TEMPLATE_PHASES, SECOND_LEADER_TEMPLATE_PHASES = 1.25, 0.5
 
 
 class Pacemaker:
@@ -40,7 +42,7 @@ class Pacemaker:
         self._outbox, self._voter, self._proposals, self._aggregators = outbox, voter, proposals, aggregators
         self._timers, self._on_view_expired = Timers(outbox), on_view_expired
         self._view_time = self._block_time = outbox.time()  # When the view opened, and since when votes are possible.
-        self._has_timer = False
+        self._epoch_time, self._has_timer = outbox.time(), False
         self._leader_times: dict[int, float] = {}  # By view, when its leader opens it at the latest.
         # Timeouts that are too short for any leader would otherwise finalize only default blocks.
         self._timeout_exponent = aggregators.failed_round_count // 2
@@ -179,7 +181,7 @@ class Pacemaker:
             return 0.0
         if self.view == 0 and has_task and self.held_share:
             if self._proposals.template is None and self.held_share == 1:
-                return max(spread_seconds, phase_seconds)  # The leader signs it once the first parts travel.
+                return self._compute_template_seconds(phase_seconds, spread_seconds)
             if self._proposals.template and self.held_share < 1:  # A vote in view 1 could split those for its block.
                 return spread_seconds + PREPARE_PHASES * phase_seconds
         if self.held_share or not has_task:  # Without a task, each node's own timer ends the wait.
@@ -192,3 +194,15 @@ class Pacemaker:
         # The mesh has just started or resumed, so a proposal may need new paths through NAT.
         is_mostly_public = 2 * len(self._aggregators.relays) > len(self.local.state.registry)
         return spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
+
+    def _compute_template_seconds(self, phase_seconds: float, spread_seconds: float) -> float:
+        """Return how long a node with the whole delta awaits the template, which is signed once the first parts travel.
+
+        With two rounds of merges, that is usually at the parent's lock, and at the parent's block at the latest.
+        """
+        assignment = self.local.state.assignments[0]
+        if assignment.era.exchange.topology.round_count < 2 or self._view_time == math.inf:
+            return max(spread_seconds, phase_seconds)
+        is_second_leader = assignment.get_leader(1) == self.local.node_id
+        phase_count = SECOND_LEADER_TEMPLATE_PHASES if is_second_leader else TEMPLATE_PHASES
+        return max(0, self._epoch_time + phase_count * phase_seconds - self._view_time)
