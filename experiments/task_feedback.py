@@ -14,7 +14,8 @@ from loom_mesh.membership import task_meter
 
 EPOCH_COUNT, WARM_UP_EPOCHS, ERA_EPOCHS, DEPTH = 384, 20, 128, 3
 TOKENS_PER_SECOND, SEQUENCE_LENGTH = 256, 128
-LOSS_RATE_PER_SECOND = 0.3 * 0.8 / 3600  # A fifth of the members that leave return in time.
+LOSS_RATE_PER_SECOND = 0.3 * 0.95 / 3600  # Few of the members that leave restore their private state within the era.
+NON_SIGNER_SHARE = 0.08
 PAYLOAD_COST, EPOCHS_PER_RESET = 1.2, 13
 
 
@@ -33,15 +34,14 @@ class Mesh(NamedTuple):
 class Rule(NamedTuple):
     counts_from_vote: bool = False  # Otherwise, lateness counts from the finalization of the base.
     max_attestation_delay: float = 1.25
-    measured_share: float = 0.88  # With 64 groups, like the next one.
+    measured_share: float = 0.85  # With 64 groups, like the next one.
     needed_time_margin: float = 0.0
 
 
 MESHES = (
-    Mesh(64, 63, 27, 16e6, 34, 3, 13.5, 2.3, 6.6),
-    Mesh(64, 63, 27, 16e6, 28, 2.5, 11.5, 2, 6.6),
-    Mesh(64, 63, 27, 16e6, 23, 2, 10, 1.7, 6.6),
-    Mesh(64, 63, 27, 16e6, 19, 2, 10, 1.7, 6.6),
+    Mesh(64, 62, 27, 16e6, 33, 2, 12.5, 2.3, 6.6),
+    Mesh(64, 62, 27, 16e6, 24, 2, 10, 1.7, 6.6),
+    Mesh(64, 62, 27, 16e6, 19, 2, 9, 1.7, 6.6),
     Mesh(15, 34, 17, 8e6, 20, 1.5, 5.5, 1.2, 5.4),
     Mesh(15, 34, 17, 8e6, 14, 1.5, 5, 1.2, 5.4),
     Mesh(4, 16, 9, 4e6, 15, 1.5, 4.7, 1.2, 5),
@@ -49,8 +49,9 @@ MESHES = (
 RULES = (
     Rule(measured_share=0.91, needed_time_margin=0.85),
     Rule(measured_share=0.91),
+    Rule(measured_share=0.88),
     Rule(),
-    Rule(measured_share=0.85),
+    Rule(measured_share=0.82),
     Rule(counts_from_vote=True, max_attestation_delay=1.1),
 )
 
@@ -87,7 +88,7 @@ def simulate_speedup(mesh, rule, seed):
         if epoch % ERA_EPOCHS == 1:
             speeds = TOKENS_PER_SECOND * generator.lognormal(-0.125, 0.5, shape)
             paces = np.array([find_pace(row, mesh.threshold) for row in speeds])
-            is_signer, end_times, start_epoch = generator.random(shape) > 0.05, np.zeros(shape), epoch
+            is_signer, end_times, start_epoch = generator.random(shape) > NON_SIGNER_SHARE, np.zeros(shape), epoch
             percents = [np.full(group_count, 100.0)] * DEPTH
         seconds = planned_seconds.get(epoch - DEPTH, task_seconds)
         sizes = np.round(seconds * paces * percents[-DEPTH] / 100 / SEQUENCE_LENGTH) * SEQUENCE_LENGTH
@@ -141,7 +142,7 @@ def simulate_speedup(mesh, rule, seed):
 def main():
     for mesh in MESHES:
         for rule in RULES:
-            seeds = range(3 if mesh.group_count > 16 else 10)
+            seeds = range(6 if mesh.group_count > 16 else 12)
             speedup, epoch_seconds = np.mean([simulate_speedup(mesh, rule, seed) for seed in seeds], axis=0)
             print(f"{mesh.group_count} groups, exchange of {mesh.exchange_seconds} s, {rule}:", end=" ")
             print(f"S = {speedup:.3f}, epochs of {epoch_seconds:.1f} s")

@@ -70,7 +70,7 @@ def test_wait_for_a_slower_group_does_not_sustain_a_long_duration(wait_seconds, 
 @pytest.mark.parametrize("roofline_seconds", [5, 10, 100])
 def test_many_groups_shorten_tasks_that_pace_the_mesh(roofline_seconds):
     (declaration,), _ = run_pipeline(TaskMeter(3), 3, 10, 9, group_count=64, roofline_seconds=roofline_seconds)
-    assert declaration.milliseconds == pytest.approx(8800, abs=1)
+    assert declaration.milliseconds == pytest.approx(8500, abs=1)
 
 
 def test_delay_of_the_attestation_is_no_lateness_of_a_short_task():

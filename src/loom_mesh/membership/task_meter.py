@@ -23,7 +23,7 @@ MIN_SAMPLE_COUNT = 3
 # The more groups there are, the less a longer task gains. So these fall with each doubling beyond the first count.
 FEW_GROUP_COUNT, MANY_GROUP_COUNT = 8, 64
 NEEDED_TIME_MARGINS = 1.15, 0.0  # The slowest of many groups lengthens any epoch that the mean task fills.
-MEASURED_SHARES = 0.97, 0.88
+MEASURED_SHARES = 0.97, 0.85
 SAMPLE_QUANTILES = 0.8, 0.5
 MAX_NEEDED_TIME_FACTORS = 1.5, 1.0  # Beyond them, a late group or congestion is the likelier cause.
 MIN_MEASURED_SHARE = 0.8  # Bounds the idle time there, in case the links are much slower than planned.
