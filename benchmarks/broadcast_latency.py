@@ -66,8 +66,8 @@ class BroadcastRecorder:
     def record_outline(self, bodies, epoch, view, digest, *_):
         self.outline_times[digest].setdefault(bodies._local.node_id, self.simulation.scheduler.now)
 
-    def record_request(self, bodies, named, sender, attempt, *_):
-        self.request_counts[named.digest] += bool(named.missing_ids) and not attempt
+    def record_request(self, bodies, named, sender):
+        self.request_counts[named.digest] += bool(named.missing_ids) and not named.request_count
 
     def print_bodies(self, chain):
         print("epoch view bytes requesters; seconds from the outline to the body: median, 2/3, 9/10; operations")

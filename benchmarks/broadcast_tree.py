@@ -16,6 +16,7 @@ import numpy as np
 from loom_mesh.chain.broadcast_trees import BroadcastTrees
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
+from loom_mesh.chain.vote_tree import MIN_FASTEST_UPLINK_SHARE
 from loom_mesh.overlay.broadcast import Broadcast
 from loom_mesh.overlay.timing import Timing
 from loom_mesh.testbed.simulator.overlay_network import HomeLinkNetwork
@@ -24,7 +25,7 @@ RATE, BULK_BYTES = 1955, 1000
 AGGREGATOR_SHARE, ORIGIN_COUNT, ORIGIN_SPREAD_SECONDS = 0.2, 3, 0.6
 CHURN_PER_EPOCH, ABSENCE_EPOCHS = 0.0011, 5
 TIMING = Timing(epoch_seconds=13, task_seconds=10, hop_seconds=0.6, uplink_bytes_per_second=RATE)
-PLAN = SimpleNamespace(body_bytes=2760, datagram_bytes=HomeLinkNetwork.datagram_bytes)
+PLAN = SimpleNamespace(body_bytes=3700, datagram_bytes=HomeLinkNetwork.datagram_bytes)
 
 
 class Mesh:
@@ -38,8 +39,11 @@ class Mesh:
         if options.false_rates:
             self.profiles |= dict.fromkeys(self.silent_nodes, Profile(PUNCHABLE, 100 * RATE))
         candidates = [node for node in nodes if classes[node] == PUNCHABLE and self.rates[node] > 0.6 * RATE]
-        self.aggregators = set(self.random.sample(candidates, round(AGGREGATOR_SHARE * len(nodes))))
-        self.origins = sorted(self.aggregators, key=self.rates.__getitem__)[-20:][:ORIGIN_COUNT]
+        self.origins = [node for node in candidates if self.rates[node] > MIN_FASTEST_UPLINK_SHARE * RATE][
+            :ORIGIN_COUNT
+        ]
+        candidates = [node for node in candidates if self.rates[node] < MIN_FASTEST_UPLINK_SHARE * RATE]
+        self.aggregators = {*self.origins, *self.random.sample(candidates, round(AGGREGATOR_SHARE * len(nodes)))}
         self.keys, self.stop_epochs, self.epoch = [int(2**53 * self.random.random()) for _ in nodes], {}, 0
         links = {"bulk_share": options.bulk_share, "bulk_bytes": BULK_BYTES, "loss_rate": options.loss_rate}
         self.network = HomeLinkNetwork(self.rates, self.deliver_message, self.random, **links)
@@ -72,7 +76,7 @@ class Mesh:
             self.broadcasts[node].record_delivery(sender, message)
         self.broadcasts[node].publish_message(message, sender)
 
-    def run_epoch(self):
+    def run_epoch(self, phase_seconds=40):
         """Return, for each certificate, the sorted arrival times."""
         trees, results = self.create_trees(), []
         self.network.sent_bytes.clear()
@@ -84,7 +88,9 @@ class Mesh:
                 self.stop_epochs.setdefault(node, self.epoch)
         self.scheduler.advance_time(3)
         nodes = sorted(trees.relays)
-        full_nodes = self.random.sample(nodes, round(self.options.full_share * len(nodes)))
+        full_nodes = [
+            node for node in nodes if random.Random(f"{self.epoch} {node}").random() < self.options.full_share
+        ]
         self.network.silent_nodes.update(self.stop_epochs, full_nodes)
         for kind in (Kind.PREPARE, Kind.COMMIT):
             aggregate = Aggregate(bytes(self.options.certificate_bytes - 100), bytes(48))
@@ -93,15 +99,15 @@ class Mesh:
                 delay = index * ORIGIN_SPREAD_SECONDS * self.random.random()
                 self.network.schedule_event(node, delay, self.deliver_message, None, node, certificate)
             self.arrival_times = {}
-            self.scheduler.advance_time(40)
+            self.scheduler.advance_time(phase_seconds)
             missing_count = len(self.broadcasts) - len({*self.silent_nodes, *self.stop_epochs, *self.arrival_times})
             results.append(sorted(time - start_time for time in self.arrival_times.values()) + [99] * missing_count)
         self.epoch += 1
         return results
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--node-count", type=int, default=4000)
     parser.add_argument("--epochs", type=int, default=10)
     parser.add_argument("--first-epoch", type=int, default=3, help="earlier epochs are the warm-up")
@@ -112,7 +118,11 @@ def main():
     parser.add_argument("--silent-share", type=float, default=0.017, help="public nodes that relay nothing")
     parser.add_argument("--false-rates", action="store_true", help="they declare the fastest uplinks behind NAT")
     parser.add_argument("--full-share", type=float, default=0, help="relays that drop their copies in an epoch")
-    options = parser.parse_args()
+    return parser
+
+
+def main():
+    options = create_parser(__doc__).parse_args()
     mesh, results, sent_bytes = Mesh(options), [], []
     for epoch in range(options.epochs):
         times = mesh.run_epoch()

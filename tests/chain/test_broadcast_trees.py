@@ -54,6 +54,25 @@ def test_fast_nodes_relay_certificates_and_other_nodes_relay_operations():
     assert consensus[AGGREGATORS].mean() < 0.25 and operations[AGGREGATORS].mean() < 0.5
 
 
+def test_last_copies_of_a_certificate_leave_together():
+    times = list(map(create_trees().trees[Stream.CONSENSUS].get_arrival_time, range(NODE_COUNT)))
+    assert np.quantile(times, 0.9) < 1.35 * np.median(times)
+
+
+@pytest.mark.parametrize("stream", Stream)
+def test_absent_and_slow_public_nodes_supply_no_symmetric_nat(stream):
+    absent_nodes, leaves = np.flatnonzero(CLASSES == PUBLIC)[::10], np.flatnonzero(CLASSES == OUTBOUND_ONLY)
+    parents = [parent for _, parent in list_edges(create_trees(absent_nodes=absent_nodes), stream, leaves)]
+    assert set(parents).isdisjoint(absent_nodes) and SHARES[parents].min() > 0.25
+
+
+@pytest.mark.parametrize("public_count", [1, 3])
+def test_few_public_nodes_supply_all_symmetric_nats_beyond_their_fan_out(public_count):
+    classes = np.where(np.arange(NODE_COUNT) < public_count, PUBLIC, OUTBOUND_ONLY)
+    for tree in create_trees(range(60), classes).trees:
+        assert tree.child_counts.sum() == 60 - public_count and tree.child_counts.max() <= 1.3 * 60 / public_count
+
+
 def test_false_rates_gain_no_share_of_the_operations():
     liars = np.flatnonzero(CLASSES == PUNCHABLE)[::6]
     shares = SHARES.copy()

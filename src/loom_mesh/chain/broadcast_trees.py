@@ -27,11 +27,12 @@ from loom_mesh.chain.tree_keys import draw_tree_keys
 from loom_mesh.chain.vote_tree import get_aggregators
 
 # The earlier a child receives, the more nodes it can supply by the end.
-CONSENSUS_SHAPE = TreeShape((0.36, 0.24, 0.16, 0.11, 0.08, 0.05), (math.sqrt(5) - 1) / 2)
-OPERATION_SHAPE = TreeShape((1 / 3, 1 / 3, 1 / 3), math.sqrt(2) - 1)
+CONSENSUS_SHAPE = TreeShape((0.36, 0.24, 0.16, 0.11, 0.08, 0.05), (math.sqrt(5) - 1) / 2, 0.22)
+OPERATION_SHAPE = TreeShape((1 / 3, 1 / 3, 1 / 3), math.sqrt(2) - 1, 1)
 MAX_CORE_SIZE = 8
 MIN_HEAVY_CHILD_COUNT = 3
 NODES_PER_UPPER_RELAY = 32
+MAX_UPPER_UPLINK_QUANTILE = 0.85  # Faster nodes are left to the certificates.
 # Shares of the planned uplink rate.
 MIN_UPLINK_SHARE, MIN_RELAY_UPLINK_SHARE, MIN_UPPER_UPLINK_SHARE, MAX_UPLINK_SHARE = 0.1, 0.5, 0.8, 4
 SPEED_STEPS = np.cumprod([MIN_RELAY_UPLINK_SHARE, *[1.09] * 23])  # Within one step, the keys decide.
@@ -72,14 +73,17 @@ class BroadcastTrees:
         can_relay = CONNECTABLE[PUNCHABLE, classes[nodes]]
         relays, leaves = (nodes[can_relay], np.sort(nodes[~can_relay])) if can_relay.any() else (nodes, nodes[:0])
         # Every operation passes the upper levels of its tree twice, so they are drawn first.
-        is_suitable = (penalties[relays] == 0) & (shares[relays] >= MIN_UPPER_UPLINK_SHARE)
+        max_share = np.quantile(shares[relays], MAX_UPPER_UPLINK_QUANTILE, method="higher")
+        is_suitable = ((penalties == 0) & (shares >= MIN_UPPER_UPLINK_SHARE) & (shares <= max_share))[relays]
         is_upper = np.zeros(len(classes), bool)
         is_upper[relays[is_suitable][: len(nodes) // NODES_PER_UPPER_RELAY]] = True
         order = relays[np.lexsort((-speeds[relays], (penalties + 5 * is_upper)[relays]))]
-        consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares)
+        consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares, (1 + penalties // 4) / shares)
         penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT) + MERGE_PENALTIES[merge_rounds]
+        costs = (1 + penalties // 4) / np.minimum(shares, 1)
+        penalties += 3 * (shares < MIN_UPPER_UPLINK_SHARE)
         order = relays[np.lexsort((penalties[relays], ~is_upper[relays]))]
-        self.trees = consensus, RelayTree(OPERATION_SHAPE, order, leaves, classes, 1 / shares)  # By `Stream`.
+        self.trees = consensus, RelayTree(OPERATION_SHAPE, order, leaves, classes, 1 / shares, costs)  # By `Stream`.
 
     @functools.cached_property
     def relays(self) -> set[int]:

@@ -2,6 +2,9 @@
 
 Each node has a fixed position in [0, 1). The best node of an interval supplies the best nodes of its subintervals, as
 in a priority search tree. So the fan-out has an exact bound, and the best nodes have the largest subtrees.
+
+Only the best nodes form that inner tree. Each has slots for further children in proportion to its rate, and the other
+nodes take those by hashing. So the last copies of all relays leave at about the same time.
 """
 
 import functools
@@ -16,7 +19,8 @@ from numpy.typing import NDArray
 from loom_mesh.chain.reachability import can_connect
 
 ROOT_COUNT = 3
-LEAF_LOAD_FACTOR = 1.15  # Over the mean. With less slack, one change would move many leaves.
+SLOT_FACTOR = 1.25  # Slots per leaf. With less slack, one change would move many leaves.
+MIN_INNER_COUNT = 128  # In a smaller tree, all relays are inner nodes.
 HOP_COPY_COUNT = 0.4  # The latency of a hop, in copies at the planned rate.
 NO_NODE = -1
 CONNECTABLE = np.array([[can_connect(first, second) for second in range(16)] for first in range(16)])  # By class.
@@ -28,6 +32,7 @@ Floats: TypeAlias = NDArray[np.float64]
 class TreeShape(NamedTuple):
     shares: tuple[float, ...]  # Of a node's interval, for each of its children.
     stride: float  # Between the positions of adjacent ids. An irrational one fills all intervals evenly.
+    inner_share: float  # Of all nodes.
 
 
 def _count_predecessors(groups: Integers) -> Integers:
@@ -45,13 +50,57 @@ def _find_first_indices(groups: Integers) -> Integers:
     return indices[groups]
 
 
+def _hash_pairs(nodes: Integers, indices: Integers | int) -> NDArray[np.uint64]:
+    values: NDArray[np.uint64] = (nodes << 20 | indices).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    return (values ^ values >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93)
+
+
+def _assign_slots(leaves: Integers, holders: Integers, slot_indices: Integers) -> Integers:
+    """Return a holder for each leaf. In each round, every leaf that has none asks for a free slot on a hash ring."""
+    order = np.argsort(positions := _hash_pairs(holders, slot_indices))
+    holders, positions, parents = holders[order], positions[order], np.empty_like(leaves)
+    waiting, salt = np.argsort(leaves), 1 << 19
+    while len(waiting):
+        requested = np.searchsorted(positions, _hash_pairs(leaves[waiting], salt := salt + 1)) % len(positions)
+        slots, winners = np.unique(requested, return_index=True)
+        parents[waiting[winners]] = holders[slots]
+        waiting, holders, positions = (
+            np.delete(waiting, winners),
+            np.delete(holders, slots),
+            np.delete(positions, slots),
+        )
+    return parents
+
+
+def _count_even_slots(leaves: Integers, child_counts: Integers) -> int:
+    """Return the fan-out that suffices for `leaves` if all holders, which have `child_counts`, have the same."""
+    return math.ceil((SLOT_FACTOR * len(leaves) + int(child_counts.sum())) / len(child_counts))
+
+
+def _select_parents(leaves: Integers, holders: Integers, counts: Integers, costs: Floats, fan_out: int) -> Integers:
+    """Fill the cheapest slots of `holders`, and add to their `counts` of children. `fan_out` yields to a shortage."""
+    indices = np.arange(max(fan_out, _count_even_slots(leaves, counts[holders])))
+    slot_costs = np.where(indices < counts[holders, None], math.inf, (indices + 1) * costs[holders, None])
+    last = math.ceil(SLOT_FACTOR * len(leaves)) - 1
+    rows, slot_indices = np.nonzero(slot_costs <= np.partition(slot_costs, last, axis=None)[last])
+    parents = _assign_slots(leaves, holders[rows], slot_indices)
+    counts += np.bincount(parents, minlength=len(counts))
+    return parents
+
+
 class RelayTree:
     def __init__(
-        self, shape: TreeShape, relays: Integers, leaves: Integers, classes: Integers, copy_times: Floats
+        self,
+        shape: TreeShape,
+        relays: Integers,
+        leaves: Integers,
+        classes: Integers,
+        copy_times: Floats,
+        child_costs: Floats,
     ) -> None:
-        """`relays` can connect to each other, and the best come first.
+        """`relays` can connect to each other, and the best come first. Their slots are inverse to `child_costs`.
 
-        `classes`, `copy_times` and the attributes are indexed by node id. Times are in copies at the planned rate.
+        The last three and the attributes are indexed by node id. Times are in copies at the planned rate.
         """
         self._relays, self._classes, self._copy_times = relays, classes, copy_times
         self._positions = np.arange(len(classes)) * shape.stride % 1
@@ -60,10 +109,20 @@ class RelayTree:
         self.child_counts = np.zeros(len(classes), np.int64)
         self.leaf_fan_outs = np.zeros(len(classes), np.int64)  # A relay takes leaves up to this many children.
         self.roots: list[int] = []
-        self._attach_relays(relays, shape.shares)
+        inner_count = max(MIN_INNER_COUNT, int(shape.inner_share * (len(relays) + len(leaves))))
+        inner, outer = relays[:inner_count], relays[inner_count:]
+        self._attach_inner_nodes(inner, shape.shares)
+        counts, edges = self.child_counts.copy(), []
         for reachability in np.flatnonzero(np.bincount(classes[leaves])):
-            holders = relays[CONNECTABLE[reachability, classes[relays]]]
-            self._attach_leaves(leaves[classes[leaves] == reachability], holders if len(holders) else relays)
+            holders, nodes = relays[CONNECTABLE[reachability, classes[relays]]], leaves[classes[leaves] == reachability]
+            holders = holders if len(holders) else relays
+            self.leaf_fan_outs[holders] = _count_even_slots(nodes, counts[holders])
+            edges.append((_select_parents(nodes, holders, counts, child_costs, len(shape.shares)), nodes))
+        if len(outer):
+            outer = outer[np.argsort(-counts[outer], kind="stable")]
+            self._add_edges(_select_parents(outer, inner, counts, child_costs, len(shape.shares)), outer)
+        for parents, nodes in edges:
+            self._add_edges(parents, nodes)
 
     @functools.cached_property
     def _arrival_order(self) -> Integers:
@@ -103,7 +162,7 @@ class RelayTree:
             while nodes:
                 yield nodes.pop(generator.randrange(len(nodes)))
 
-    def _attach_relays(self, nodes: Integers, child_shares: tuple[float, ...]) -> None:
+    def _attach_inner_nodes(self, nodes: Integers, child_shares: tuple[float, ...]) -> None:
         """Each pass selects the heads of one level. The other nodes descend into the subtree of their interval."""
         offsets, parents = self._positions[nodes], np.full(len(nodes), NO_NODE)
         shares = np.full(ROOT_COUNT, 1 / ROOT_COUNT)
@@ -124,19 +183,6 @@ class RelayTree:
             parents, shares = nodes[firsts], np.array(child_shares)
             is_left = parents != nodes
             nodes, offsets, parents = nodes[is_left], offsets[is_left], parents[is_left]
-
-    def _attach_leaves(self, leaves: Integers, holders: Integers) -> None:
-        """Consistent hashing with bounded loads."""
-        holders = holders[np.argsort(self._positions[holders])]
-        max_count = math.ceil(LEAF_LOAD_FACTOR * (len(leaves) + self.child_counts[holders].sum()) / len(holders))
-        self.leaf_fan_outs[holders] = max_count
-        free_counts, indices = (max_count - self.child_counts[holders]).tolist(), []
-        for index in np.searchsorted(self._positions[holders], self._positions[leaves]).tolist():
-            while free_counts[index := index % len(holders)] <= 0:
-                index += 1
-            free_counts[index] -= 1
-            indices.append(index)
-        self._add_edges(holders[indices], leaves)
 
     def _add_edges(self, parents: Integers, children: Integers) -> None:
         copy_counts = self.child_counts[parents] + _count_predecessors(parents) + 1
