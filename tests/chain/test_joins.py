@@ -1,16 +1,19 @@
 """One BLS signature proves both the admission of a key and its possession."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 from pyblst import BlstP2Element
 
-from loom_mesh.chain.admission import Ticket, create_invitation
+from loom_mesh.chain.admission import Ticket, create_invitation, create_ticket
 from loom_mesh.chain.joins import build_join_message, sign_join_fields, verify_possession
 from loom_mesh.chain.records import ExpiredAccount, Identity, Profile, hash_public_key
 from loom_mesh.chain.state import Account
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.crypto.signatures import BLS
+from loom_mesh.membership.registration import Applicant, create_registration
 
 
 def test_join_with_a_ticket_has_at_most_230_bytes_besides_its_name_and_nonce(chain):
@@ -83,3 +86,12 @@ def test_bls_aggregate_needs_each_key_with_its_own_message():
 def test_malformed_admission_raises_no_error(chain):
     key, run_id = NodeKey(bytes(32)), chain.genesis.run_id
     assert not chain.is_accepted(chain.create_ticket_join(key, Ticket(run_id, key.public_key, bytes(48), 0, run_id)))
+
+
+def test_owner_of_an_expired_account_returns_although_it_still_has_its_ticket(chain):
+    key, run_id = chain.create_key("joiner"), chain.genesis.run_id
+    ticket = create_ticket(run_id, chain.admission_key, chain.create_join("joiner").identity, 0, run_id)
+    expired = ExpiredAccount(hash_public_key(key.public_key), 7, False)
+    chain.state = replace(chain.state, expired_accounts={expired.key_hash[0]: (expired,)})
+    local, applicant = SimpleNamespace(key=key, run_id=run_id), Applicant("joiner", ticket, Profile())
+    assert chain.append_block(create_registration(local, chain.state, applicant, b"", -1).operation).credits[-1] == 7

@@ -8,7 +8,9 @@ from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, find_period
 from loom_mesh.chain.open_credit import MAX_PRESENT_VISIT_COUNT, VISIT_INTERVAL_EPOCHS, iterate_owned_tasks
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.chain.registry import EXPIRY_MARGIN_EPOCHS
+from loom_mesh.chain.result_proofs import build_late_proof_message
 from loom_mesh.chain.state import decode_state
+from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.claims import TaskResult
@@ -83,7 +85,7 @@ def test_key_proves_its_tasks_once_after_its_account_has_expired(chain):
     assert state.accounts[old_id].identity.name == "newcomer"
     chain.keys.append(chain.keys[old_id])
     chain.keys[old_id] = chain.create_key("newcomer")
-    new_id = len(chain.append_block(chain.create_join(old_id)).accounts) - 1
+    new_id = len(chain.append_block(chain.create_ticket_join(chain.keys[-1], None)).accounts) - 1
     proof = create_proof(chain, new_id, 3)
     assert not chain.is_accepted(create_proof(chain, old_id, 3))
     assert not chain.is_accepted(create_late_proof(bytes(16), 3, TaskResult(0, chain.get_change_hash(3, 0))))
@@ -103,6 +105,18 @@ def test_proof_in_the_block_that_reuses_its_node_id_credits_the_expired_account(
     proof = create_proof(chain, node_id, 3)
     state = chain.append_block(chain.create_join("newcomer"), proof)
     assert not any(state.credits) and state.find_expired_account(proof.key_hash).credit == 3
+
+
+def test_proof_in_the_format_of_genesis_5_credits_only_the_key_that_it_signs(chain):
+    """Nodes forward the proofs that they have stored for an earlier run."""
+    append_blocks(chain, 3)
+    node_id, other_id = chain.state.assignments[0].groups[0][:2]
+    proof, secret = create_proof(chain, node_id, 3), chain.get_change_hash(3, 0)
+    signature = sign_with_update(secret, build_late_proof_message(proof.key_hash))
+    proof = replace(proof, key=derive_update_key(secret), signature=signature)
+    changes = [{"key_hash": chain.state.get_key_hash(other_id)}, {"key": b""}, {"signature": b""}]
+    assert not any(chain.is_accepted(replace(proof, **change)) for change in changes)
+    assert chain.append_block(proof).credits[node_id] == 3
 
 
 def test_leaver_proves_the_task_that_its_removal_block_assigned_after_its_period_has_expired(chain):

@@ -23,7 +23,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
-from loom_mesh.crypto.signatures import PUBLIC_KEY_BYTES, SIGNATURE_BYTES
+from loom_mesh.crypto.schnorr import RECOVERABLE_SIGNATURE_BYTES
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
 from loom_mesh.learning.interface import Update
@@ -255,5 +255,5 @@ def test_payload_that_no_longer_fits_becomes_an_upper_bound(create_chain):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each member proves its inherited tasks separately")
 def test_proofs_after_a_migration_of_4000_members_fit_the_blocks_of_an_ordinary_credit_delay():
-    proof = LateProof(bytes(KEY_HASH_BYTES), 1000, 63, bytes(PUBLIC_KEY_BYTES), bytes(SIGNATURE_BYTES))
+    proof = LateProof(bytes(KEY_HASH_BYTES), 1000, 63, b"", bytes(RECOVERABLE_SIGNATURE_BYTES))
     assert 4000 * len(msgspec.msgpack.encode(proof)) <= 39 * create_plan(RunConfig(), 4000).body_bytes
