@@ -11,7 +11,7 @@ hostile leaders and packing. Beyond about 18 s, returning nodes would have waite
 | Option | Outcome |
 |---|---|
 | **3,700 bytes** | Chosen. The byte table counts a body as three quarters full; counting it whole would refuse a payload of 6 kB |
-| One signature for a `Join` and its admission | 50 of 324 bytes. The admission id derives from that signature, so it was not built |
+| One signature for a `Join` and its admission | 50 of 324 bytes. The admission id derived from that signature, so it was [built only later](operation-bytes.md) |
 | A leaver proves its tasks once, after the last | Built. It had sent about three proofs of 122 bytes |
 | One receipt per collector and attempt, and the second collector waits | Built. Blocks had 5.5 receipts, of which two were a period's first (R) |
 

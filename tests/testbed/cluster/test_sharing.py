@@ -144,3 +144,7 @@ def test_valid_signature_does_not_validate_another_message_or_key():
     for verify_signature in scheme.verify_signature, scheme._verify_shared:
         results = [verify_signature((signer.public_key,), message, signature) for signer, message in cases]
         assert results == [True, True, False, False]
+    public_keys, messages = (key.public_key, other_key.public_key), (b"first", b"second")
+    aggregate = scheme.combine_signatures([signature, other_key.sign_message(b"second")])
+    for verify_aggregate in scheme.verify_aggregate, scheme._verify_shared:
+        assert [verify_aggregate(public_keys, item, aggregate) for item in (messages, messages[::-1])] == [True, False]
