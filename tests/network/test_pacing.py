@@ -14,6 +14,7 @@ from loom_mesh.network.paths import MAX_WAIT_SECONDS
 from loom_mesh.network.rate_control import TIMER_SLACK_SECONDS
 
 FRAME_HEADER_BYTES = 28 + 14
+SHORT_PRIORITIES = Priority.VOTE, Priority.CONTROL
 
 
 @pytest.mark.parametrize("tick_seconds", [None, 0.0156])
@@ -32,7 +33,7 @@ def test_pacer_fills_a_token_bucket_shaper_without_overrunning_it(
     network.advance_time(100)
     sender.endpoint.send_message(peer, bytes(2_000_000), Priority.BULK)
     while sender.endpoint.get_queued_bytes(Priority.BULK):
-        sender.endpoint.send_message(peer, bytes(generator.randrange(600)), Priority.CONTROL)
+        sender.endpoint.send_message(peer, bytes(generator.randrange(600)), generator.choice(SHORT_PRIORITIES))
         network.advance_time(generator.expovariate(rate / 3000))
     burst_bytes = 2 * (datagram_bytes + 14) + rate * TIMER_SLACK_SECONDS
     tokens, previous_time = burst_bytes, 0
@@ -51,7 +52,7 @@ def test_priorities_preempt_between_fragments_and_keep_their_order(network):
         sender.endpoint.send_message(receiver.peer, label * 2000, priority)
     assert sender.endpoint.get_queued_bytes(Priority.URGENT) == 0
     assert sender.endpoint.get_queued_bytes(Priority.BULK) == 2 * (2000 + 4 * 46)
-    sender.endpoint.send_message(receiver.peer, b"vote", Priority.CONTROL)
+    sender.endpoint.send_message(receiver.peer, b"vote", Priority.VOTE)
     network.advance_time(10)
     assert [payload[:1] for payload in receiver.payloads] == [b"v", b"b", b"c", b"a"]
     assert receiver.arrival_times[0] == 0.05
@@ -77,10 +78,22 @@ def test_close_cancels_every_timer(network):
     assert network.clock.count_timers() == 0
 
 
-def test_control_messages_build_no_long_queue_beyond_a_slow_uplink(network):
+def test_vote_passes_the_control_messages_that_wait_for_the_uplink(network):
+    sender, receiver = network.add_host(), network.add_host()
+    for _ in range(10):
+        sender.endpoint.send_message(receiver.peer, b"announcement", Priority.CONTROL)
+    sender.endpoint.send_message(receiver.peer, b"vote", Priority.VOTE)
+    network.advance_time(10)
+    assert len(receiver.payloads) == 11 and receiver.payloads.index(b"vote") == 2
+    assert sender.get_counter("vote_messages") == 1
+    assert sender.get_counter("vote_wait_milliseconds") == round(1000 * 2 * (12 + 16 + FRAME_HEADER_BYTES) / 1925)
+
+
+@pytest.mark.parametrize("priority", SHORT_PRIORITIES)
+def test_control_messages_build_no_long_queue_beyond_a_slow_uplink(network, priority):
     sender, receiver = network.add_host(uplink_bytes_per_second=400, datagram_bytes=1280), network.add_host()
     for _ in range(50):
-        sender.endpoint.send_message(receiver.peer, bytes(50), Priority.CONTROL)
+        sender.endpoint.send_message(receiver.peer, bytes(50), priority)
     assert 0 < sender.endpoint.sent_bytes < 2 * 400
 
 

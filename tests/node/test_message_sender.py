@@ -2,6 +2,8 @@ from collections import Counter
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.endpoint import Endpoint
+from loom_mesh.network.interface import Priority
+from loom_mesh.testbed.simulator.endpoint import classify_payload
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -70,3 +72,17 @@ def test_nearly_full_relay_forwards_no_copy_downward(monkeypatch):
     assert simulation.run_to_epoch(9)
     assert not relayed_bytes[relay] and not simulation.list_lagging_hosts(8)
     assert [simulation.monitor.chain[epoch].entry.certificate.topic.index for epoch in (7, 8, 9)] == [0, 0, 0]
+
+
+def test_only_votes_and_attestations_leave_with_the_priority_of_votes(monkeypatch):
+    labels, send_message = set(), Endpoint.send_message
+
+    def record_priority(endpoint, peer, payload, priority, **options):
+        if priority == Priority.VOTE:
+            labels.add(classify_payload(payload)[0])
+        send_message(endpoint, peer, payload, priority, **options)
+
+    monkeypatch.setattr(Endpoint, "send_message", record_priority)
+    assert Simulation(create_small_config(node_count=24)).run_to_epoch(5)
+    votes = {f"Contribution {kind}" for kind in ("prepare", "commit", "heartbeat")}
+    assert labels == votes | {"ResultVote", "Chunk attestation"}

@@ -46,7 +46,7 @@ from loom_mesh.network.wire import Kind
 
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_KEEPALIVE_BYTES = 1
-_MAX_PATH_QUEUE_SECONDS = 4.0
+_MAX_PATH_QUEUE_SECONDS = 5.4
 _MAX_SESSIONLESS_ATTEMPTS = 3
 
 
@@ -270,6 +270,7 @@ class Endpoint:
         """Return the event counters that are not zero, and the sizes of the endpoint's tables."""
         return {
             **self._counters,
+            **self._pacer.get_wait_statistics(),
             "queue_overflow_messages": self._pacer.overflow_count,
             "unroutable_messages": self._paths.dropped_count,
             "sessions": len(self._sessions),
@@ -367,7 +368,11 @@ class Endpoint:
         if isinstance(message, Response) and self._flow_control.is_notice_due(session):
             account = TrafficAccount.FINALITY  # After silence, the peer would try to open the path again.
         is_prepaid = isinstance(message, Confirmation)
-        return self.send_maintenance(session, address, Kind.PATH, body, None if is_prepaid else account, max_bytes)
+        byte_count = self.send_maintenance(
+            session, address, Kind.PATH, body, None if is_prepaid else account, max_bytes
+        )
+        self._counters[f"sent_{type(message).__name__.lower()}_bytes"] += byte_count
+        return byte_count
 
     def send_datagram(self, data: bytes, address: Address) -> None:
         if self._try_charge_plain_datagram(data, address):
@@ -390,6 +395,7 @@ class Endpoint:
         is_charged = self.budget.try_spend(TrafficAccount.TRANSPORT, byte_count)
         is_charged = is_charged or (len(data) <= _MAX_KEEPALIVE_BYTES and self.budget.try_spend_slack(byte_count))
         self.sent_bytes += is_charged * byte_count
+        self._counters["sent_plain_datagrams"] += is_charged
         return is_charged
 
     def _send_grant(self, session: Session) -> None:

@@ -56,12 +56,13 @@ class Priority(IntEnum):
 
     LIVENESS = 0  # Cancels this node's eviction. On a slow uplink, relayed control messages can queue for epochs.
     BROADCAST = 1  # A relay's copies. They leave together, before applying the block can delay the pacer's timer.
-    CONTROL = 2
-    URGENT = 3  # The few parts that a whole merge or subtree waits for.
-    GOSSIP = 4  # Operations, which no vote should wait for. Those for one peer share datagrams.
-    BULK = 5
-    PREFETCH = 6
-    BACKGROUND = 7
+    VOTE = 2  # Votes and attestations. The later priorities wait for an idle uplink, so that these can pass them.
+    CONTROL = 3
+    URGENT = 4  # The few parts that a whole merge or subtree waits for.
+    GOSSIP = 5  # Operations, which no vote should wait for. Those for one peer share datagrams.
+    BULK = 6
+    PREFETCH = 7
+    BACKGROUND = 8
 
 
 class NetworkStatus(Struct, frozen=True):

@@ -7,7 +7,7 @@ may raise that to four, and a packet train to its length.
 
 import itertools
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
@@ -21,6 +21,7 @@ from loom_mesh.network.wire import Kind, compute_overhead_bytes, count_fragments
 
 _MIN_TIMER_SECONDS = 0.002  # Fast links send several datagrams per wake-up.
 _MAX_LEAD_SECONDS = 1.4  # What leaves early waits in the router, where no priority applies and no timeout sees it.
+_CONTROL_LEAD_BYTES = 100  # One short datagram, so that a late timer does not leave the uplink idle.
 _MAX_QUEUED_MESSAGES = 16_384
 _MAX_BUNDLING_DISTANCE = 32  # In queued messages.
 
@@ -40,6 +41,7 @@ class OutboundMessage:
     next_index: int = 0
     repair_indices: tuple[int, ...] = ()
     repair_count: int = 0
+    queue_time: float = 0.0
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
     is_copy: bool = False
@@ -72,6 +74,7 @@ class Pacer:
         send_fragment: Callable[[OutboundMessage, int, bool], None],
     ) -> None:
         self.overflow_count = 0
+        self._started_counts, self._wait_seconds = Counter[Priority](), [0.0] * len(Priority)
         self._clock = clock
         self._limits = limits
         self._send_fragment = send_fragment
@@ -87,12 +90,21 @@ class Pacer:
     def get_queued_bytes(self, lowest_priority: Priority) -> int:
         return sum(self._queued_bytes[: lowest_priority + 1])
 
+    def get_wait_statistics(self) -> dict[str, int]:
+        """Return, by priority, the messages that have begun to leave, and their total wait here and in the router."""
+        statistics = {}
+        for priority, count in sorted(self._started_counts.items()):
+            statistics[f"{priority.name.lower()}_messages"] = count
+            statistics[f"{priority.name.lower()}_wait_milliseconds"] = round(1000 * self._wait_seconds[priority])
+        return statistics
+
     def queue_message(self, message: OutboundMessage) -> None:
         """Append a message. A full queue drops its oldest messages, which are the most likely to be obsolete."""
         queue, is_gossip = self._queues[message.priority], message.priority == Priority.GOSSIP
         if is_gossip and self._try_bundle_message(message):
             return
         queue.append(message)
+        message.queue_time = self._clock.time()
         self._add_queued_bytes(message, message.get_wire_bytes())
         while len(queue) > 1 and (
             self._queued_bytes[message.priority] > self._max_queued_bytes or len(queue) > _MAX_QUEUED_MESSAGES
@@ -176,13 +188,18 @@ class Pacer:
         index = message.repair_indices[0] if message.repair_indices else message.next_index
         byte_count = message.get_datagram_bytes(index)
         due_time = now if flow and flow.is_in_train else self._uplink.idle_time
-        if message.priority <= Priority.CONTROL:
+        if message.priority <= Priority.VOTE:
             # A vote does not wait here for the previous fragment's tokens; the fragments after it repay the debt.
             lead_bytes = (4 if message.priority == Priority.BROADCAST else 2) * limits.datagram_bytes
             due_time -= min((lead_bytes - byte_count) / self._uplink.rate, _MAX_LEAD_SECONDS)
+        elif message.priority == Priority.CONTROL:
+            due_time -= _CONTROL_LEAD_BYTES / self._uplink.rate
         if due_time > now + 1e-6:
             self._set_timer(due_time, now)
             return False
+        if not message.next_index:
+            self._started_counts[message.priority] += 1
+            self._wait_seconds[message.priority] += max(now, self._uplink.idle_time) - message.queue_time
         self._uplink.record_sent(byte_count + limits.link_overhead_bytes, now)
         if flow:
             flow.control.record_sent(byte_count + limits.link_overhead_bytes, now)

@@ -5,9 +5,10 @@ import dataclasses
 import msgspec
 
 from loom_mesh.chain.records import Certificate, Kind
+from loom_mesh.exchange.streams import is_attestation_stream
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import ChunkLease
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, Chunk, ChunkLease
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import (
     Announcement,
     BlockTemplate,
@@ -35,6 +36,15 @@ def _outlasts_window(message: Message) -> bool:
     if isinstance(message, Certificate | Contribution):
         return message.topic.kind == (Kind.COMMIT if isinstance(message, Certificate) else Kind.HEARTBEAT)
     return isinstance(message, BlockTemplate | BroadcastSubscription | ChunkLease | Claim | OperationPush | ResultVote)
+
+
+def _get_priority(effect: SendMessage) -> Priority:
+    """Signatures on their way to a certificate or an attestation pass the other control messages."""
+    if isinstance(message := effect.message, Chunk):
+        is_vote = message.key.stream >= FIRST_EXCHANGE_STREAM and is_attestation_stream(message.key.stream)
+    else:
+        is_vote = isinstance(message, Contribution | ResultVote)
+    return Priority.VOTE if is_vote and effect.priority == Priority.CONTROL else effect.priority
 
 
 class MessageSender:
@@ -74,7 +84,7 @@ class MessageSender:
             if has_credit and (effect.is_charged or self._try_pay(effect, account, byte_count)):
                 self._services.traffic_log.record_message("sent", effect.message, account, byte_count)
                 transport.send_message(
-                    peer, payload, effect.priority, tag=effect.tag, introduce=is_unknown, account=credit_account
+                    peer, payload, _get_priority(effect), tag=effect.tag, introduce=is_unknown, account=credit_account
                 )
             else:
                 refused.append(receiver)
