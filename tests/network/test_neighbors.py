@@ -257,3 +257,52 @@ def test_node_that_catches_up_retries_its_paths_in_every_epoch_of_the_mesh(netwo
     host.endpoint.budget.lag_epoch_count += 1
     network.advance_time(1.5)
     assert [paths.retries.try_count_retry(is_awaited=True) for _ in range(3)] == [True] * 3
+
+
+def send_one_way(network, sender, receiver, epoch_count):
+    """Send three messages in each epoch, and return how many arrived."""
+    previous_count = len(receiver.payloads)
+    for _ in range(3 * epoch_count):
+        sender.endpoint.send_message(receiver.peer, bytes(100), Priority.CONTROL)
+        network.advance_time(5)
+    return len(receiver.payloads) - previous_count
+
+
+def start_one_way_edge(network):
+    sender, receiver = start_home_nodes(network, 2)
+    sender.endpoint.set_neighbors([receiver.key])
+    assert is_delivered(sender, receiver, byte_count=100)
+    return sender, receiver
+
+
+def move_host(network, host):
+    """A public node reports the new address."""
+    host.set_addressing(host.addressing.renumber_hosts(1))
+    host.endpoint.send_message(Peer(next(iter(network.founder_addresses))), b"vote", Priority.CONTROL)
+
+
+def test_messages_test_a_one_way_path_without_challenges(network):
+    sender, receiver = start_one_way_edge(network)
+    challenge_bytes = sender.get_counter("sent_challenge_bytes")
+    assert send_one_way(network, sender, receiver, 20) == 60
+    assert sender.get_counter("sent_challenge_bytes") == challenge_bytes
+    assert 0 < receiver.get_counter("sent_probereply_bytes") <= 20 * 46
+
+
+@pytest.mark.parametrize("moved_index", [0, 1])
+def test_one_way_path_recovers_after_either_end_has_moved(network, moved_index):
+    hosts = start_one_way_edge(network)
+    send_one_way(network, *hosts, 4)
+    move_host(network, hosts[moved_index])
+    lost_count = 24 - send_one_way(network, *hosts, 8)
+    assert lost_count > 0 and send_one_way(network, *hosts, 4) == 12
+
+
+def test_peer_that_probes_with_every_message_gets_a_bounded_number_of_replies(network):
+    sender, receiver = network.add_host(), network.add_host(peer_quota_bytes=80_000)
+    sender.endpoint._paths.try_start_probe = lambda message: True
+    for _ in range(1000):
+        sender.endpoint.send_message(receiver.peer, b"", Priority.CONTROL)
+    network.advance_time(50)
+    assert len(receiver.payloads) == 1000
+    assert 0 < receiver.endpoint.budget.get_spent_share(TrafficAccount.TRANSPORT) < 0.51

@@ -20,6 +20,7 @@ from loom_mesh.network.path_messages import (
     Lookup,
     LookupReply,
     PathMessage,
+    ProbeReply,
     RecordStored,
     Response,
 )
@@ -99,6 +100,8 @@ class Connectivity:
             case Response():
                 paths.handle_response(session, source, message)
                 self.tester.record_observation(session, source, message)
+            case ProbeReply():
+                paths.record_reply_time(paths.clock.time() - session.path.challenge_time)
             case DialRequest():
                 # The Response goes last: if it alone fitted the budget, it would suggest a closed port.
                 self.tester.handle_dial_request(source, message)

@@ -34,6 +34,7 @@ from loom_mesh.network.path_messages import (
     Lookup,
     LookupReply,
     PathMessage,
+    ProbeReply,
     Response,
 )
 from loom_mesh.network.paths import PathManager
@@ -365,7 +366,7 @@ class Endpoint:
             self._paths.submit_message(introduction)
         body = msgspec.msgpack.encode(message)
         account = TrafficAccount.FINALITY if isinstance(message, Grant) else TrafficAccount.TRANSPORT
-        if isinstance(message, Response) and self._flow_control.is_notice_due(session):
+        if isinstance(message, Response | ProbeReply) and self._flow_control.is_notice_due(session):
             account = TrafficAccount.FINALITY  # After silence, the peer would try to open the path again.
         is_prepaid = isinstance(message, Confirmation)
         byte_count = self.send_maintenance(
@@ -449,7 +450,8 @@ class Endpoint:
             return
         kind: Kind
         has_revocation = False
-        kind, body, session, requests_report = message.kind, message.payload, message.session, False
+        kind, body, session = message.kind, message.payload, message.session
+        requests_report = self._paths.try_start_probe(message)
         if message.fragment_count > 1:
             kind, body = wire.encode_fragment(body, index, message.fragment_count, is_repair)
             self._repair_buffer.retain_message(message)

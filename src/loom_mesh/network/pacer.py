@@ -45,6 +45,7 @@ class OutboundMessage:
     last_send_time: float = 0.0
     queued_bytes: int = 0  # Zero if and only if the message is in no queue.
     is_copy: bool = False
+    is_probe: bool = False  # It may test the path when it leaves.
     account: TrafficAccount = TrafficAccount.FINALITY  # That of its credit. A reply needs none.
 
     def create_copy(self) -> "OutboundMessage":

@@ -99,6 +99,10 @@ class Confirmation(PathStruct, frozen=True, tag=12):
     """Completes a handshake that no other message follows."""
 
 
+class ProbeReply(PathStruct, frozen=True, tag=13):
+    """Answers a message that has tested the path in place of a Challenge."""
+
+
 PathMessage: TypeAlias = (
     AddressRecord
     | RecordStored
@@ -110,6 +114,7 @@ PathMessage: TypeAlias = (
     | DialRequest
     | Grant
     | Confirmation
+    | ProbeReply
 )
 
 _DECODER: msgspec.msgpack.Decoder[PathMessage] = msgspec.msgpack.Decoder(PathMessage)

@@ -20,6 +20,7 @@ from loom_mesh.network.path_messages import (
     DialRequest,
     Lookup,
     PathMessage,
+    ProbeReply,
     decode_path_message,
 )
 from loom_mesh.network.paths import PathManager
@@ -68,7 +69,7 @@ class Receiver:
         closed_account, body = wire.split_revocation(data[0], body)
         self._flow_control.begin_datagram(session, byte_count)
         is_fragment = kind in (Kind.SHORT_FRAGMENT, Kind.LONG_FRAGMENT)
-        payload, previous_progress_bytes = None, session.inbound_progress_bytes
+        payload, is_probe, previous_progress_bytes = None, False, session.inbound_progress_bytes
         try:
             fragment = wire.decode_fragment(kind, body) if is_fragment else None
             if fragment and (message := self._reassembler.get_message(session, sequence)):
@@ -85,6 +86,7 @@ class Receiver:
                     payload = self._receive_first_fragment(session, is_registered, sequence, fragment, byte_count)
                 elif kind == Kind.MESSAGE:
                     payload = self._receive_whole_message(session, is_registered, body, byte_count)
+                    is_probe = payload is not None and bool(data[0] & wire.REPORT_FLAG)
                 else:
                     self._receive_maintenance(session, is_registered, kind, body, address, byte_count)
             if fragment and not fragment.is_repair:
@@ -98,7 +100,15 @@ class Receiver:
         if payload is not None and len(payload) <= self._limits.max_message_bytes:
             for item in bundles.split_payload(payload):
                 self._host.deliver_payload(session, item)
+        if is_probe:
+            self._answer_probe(session, address)
         self._flow_control.end_datagram()
+
+    def _answer_probe(self, session: Session, address: Address) -> None:
+        """It has the limits of a Challenge. Its reply follows what the message has caused, such as a relay's copies."""
+        self._host.record_request(session.transport_key, TrafficAccount.TRANSPORT)
+        if self._meter.try_count_path_request(session, ProbeReply()):
+            self._paths.handle_probe(session, address)
 
     def _handle_credit(self, session: Session, closed_account: int | None) -> None:
         self._flow_control.handle_credit(session, closed_account)

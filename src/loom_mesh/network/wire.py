@@ -18,7 +18,7 @@ from loom_mesh.network.interface import Address
 
 VERSION = 4
 VERSION_SHIFT = 5
-REPORT_FLAG = 0x10  # The receiver of this fragment answers with a REPORT.
+REPORT_FLAG = 0x10  # The receiver answers a fragment with a REPORT, and a whole message with a ProbeReply.
 REVOCATION_FLAG = 0x08  # In a short datagram: the body starts with the first account that has no credit.
 MAX_SHORT_BODY_BYTES = 160  # With that byte, it fits the smallest permitted datagram.
 KIND_MASK = 0x07
