@@ -13,6 +13,7 @@ PART_HEADER_BYTES = 108  # Upper bound on a part in its message, without payload
 MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
 MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
+MAX_SHORT_PART_BYTES = 2000
 NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
 
 
@@ -47,6 +48,11 @@ class ExchangePlan(Record, frozen=True, dict=True):
     def delta_bytes(self) -> int:
         """Without headers."""
         return len(self.topology.delta_outputs) * (self.slice_bytes[2] or self.slice_bytes[0])
+
+    @property
+    def is_latency_bound(self) -> bool:
+        """Return whether the delta's time follows the hops of deep trees instead of the bytes of each uplink."""
+        return self.topology.round_count > 1 and self.part_bytes[-1] <= MAX_SHORT_PART_BYTES
 
     @property
     def delta_inbound_bytes(self) -> int:

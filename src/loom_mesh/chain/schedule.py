@@ -172,7 +172,8 @@ class TrafficSchedule:
                 receivers = [self._order_mergers(self.get_group(topology.get_consumer(item))) for item in outputs]
             stage = topology.get_stage(role)
             max_counts = self._map_max_children(stage, self._nodes if is_delta else set(itertools.chain(*sources)))
-            durations = self._delta_durations if is_delta and stage else self._durations
+            shares_uplinks = is_delta and stage and not self._plan.is_latency_bound  # With the sketches.
+            durations = self._delta_durations if shares_uplinks else self._durations
             trees = build_trees(sources, receivers, self._links, durations, max_counts, is_delta)
             for item, tree in zip(outputs, trees, strict=True):
                 self._output_trees[item], tree.producers = tree, self._list_producers(topology.get_role(item))

@@ -42,6 +42,7 @@ OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long on
 EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
 SUBSTITUTE_LOAD_FACTOR = 1.25
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
+DELTA_REPAIR_DELAY_HOPS = 3  # The same, without grace, in a latency-bound exchange. See journal/delta-latency.md.
 PART_PRIORITIES = Priority.URGENT, Priority.BULK, Priority.PREFETCH  # By the blocks until a part is needed.
 
 
@@ -187,8 +188,12 @@ class Channel:
         return tree_time * max(route.max_bytes / timing.uplink_bytes_per_second, timing.hop_seconds / 2)
 
     def estimate_overdue_seconds(self, route: Route) -> float:
-        stage_count = 1 + self.local.state.assignments[0].era.exchange.topology.round_count
-        grace = INPUT_GRACE if stage_count > 2 and self._is_merge_input(route.key.stream) else PARENT_GRACE
+        plan, stream = self.local.state.assignments[0].era.exchange, route.key.stream
+        if plan.is_latency_bound and not self._is_merge_input(stream):
+            hop_count = DELTA_REPAIR_DELAY_HOPS * (self.node_id not in route.tree.sources)
+            return self.estimate_arrival_seconds(route) + hop_count * self.local.timing.hop_seconds
+        stage_count = 1 + plan.topology.round_count
+        grace = INPUT_GRACE if stage_count > 2 and self._is_merge_input(stream) else PARENT_GRACE
         grace_seconds = grace * self.local.plan.roofline_epoch_seconds / stage_count * self._has_grace(route)
         return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
 
