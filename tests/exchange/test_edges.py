@@ -6,11 +6,12 @@ from collections import Counter
 import pytest
 
 from loom_mesh.chain.schedule import ROTATION_EPOCHS, create_schedule
-from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.channel import DELTA_REPAIR_DELAY_HOPS, Channel
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import ChunkRequest
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -92,3 +93,22 @@ def test_rotation_to_two_silent_collectors_needs_no_retry(monkeypatch):
     collectors = get_schedule(simulation).list_collectors(0)
     assert simulation.run_to_epoch(ROTATION_EPOCHS + 3)
     assert [epoch for epoch in retry_epochs if epoch > ROTATION_EPOCHS] == []
+
+
+@pytest.mark.parametrize("max_fan_in", [2, 4])
+def test_short_delta_precedes_operations_and_has_no_grace_after_two_rounds(max_fan_in):
+    simulation = Simulation(create_small_config(ONE_ROUND | {"max_fan_in": max_fan_in}, node_count=16))
+    assert simulation.run_to_epoch(6)
+    plan = simulation.monitor.latest_state.assignments[0].era.exchange
+    assert plan.is_latency_bound == (max_fan_in == 2)
+    hop_counts = {False: [], True: []}  # By whether the node is a source.
+    for host in simulation.hosts:
+        channel = host.process.core.exchange._channel
+        route = channel._routes[get_output_stream(plan.topology.delta_outputs[0])]
+        assert channel._get_priority(route.key) < Priority.GOSSIP
+        seconds = channel.estimate_overdue_seconds(route) - channel.estimate_arrival_seconds(route)
+        hop_counts[channel.node_id in route.tree.sources].append(round(seconds / channel.local.timing.hop_seconds, 6))
+    if plan.is_latency_bound:
+        assert (set(hop_counts[False]), set(hop_counts[True])) == ({DELTA_REPAIR_DELAY_HOPS}, {0})
+    else:
+        assert min(*hop_counts[False], *hop_counts[True]) > DELTA_REPAIR_DELAY_HOPS
