@@ -50,6 +50,7 @@ from loom_mesh.testbed.simulator.scheduler import ProcessClock
 
 CERTIFICATE_BYTES, OPERATION_BYTES = 560, 450  # Per broadcast.
 OPERATION_BYTES_PER_SECOND, UPKEEP_BYTES, CELL_SIZE, EXPOSURE_BYTES = 230, 2500, 25, 3000
+MEAN_LATENESS_SECONDS = 7  # Of a late group. Late in a real era, one in twenty was late.
 SYNC_BYTES, SYNC_SERVER_SHARE = 8000, 0.2  # Per epoch, for newcomers.
 
 
@@ -227,13 +228,15 @@ class ModelledNode:
             slices = [
                 bytes([epoch, group]).ljust(assignment.settings.sketch_slice_bytes)
             ] * assignment.settings.slice_count
-            self.exchange.submit_sketch(epoch, group, slices, bytes(COMMITMENT_BYTES))
+            submit = functools.partial(self.exchange.submit_sketch, epoch, group, slices, bytes(COMMITMENT_BYTES))
+            self.call_later(self.model.draw_lateness(epoch, group) * (self.node_id % 2), submit)
         self._is_training = False
         self.start_task()
 
 
 class ExchangeModel:
-    def __init__(self, config, phase_seconds, crashed_share):
+    def __init__(self, config, phase_seconds, crashed_share, late_share=0):
+        self._late_share, self._seed = late_share, config.seed
         self.mesh = mesh = Mesh(config, 0)
         self.plan, self.clock, self.learner = mesh.genesis.plan, ProcessClock(mesh.scheduler), HashLearner(0)
         self.random, self.sequence, self.states = (
@@ -265,6 +268,11 @@ class ExchangeModel:
         self.consensus_children, self.operation_children = (
             [trees.count_children(node, stream) for node in state.registry] for stream in Stream
         )
+
+    def draw_lateness(self, epoch, group):
+        """Return the delay of half of the group's members."""
+        generator = random.Random(f"{self._seed} {epoch} {group}")
+        return generator.expovariate(1 / MEAN_LATENESS_SECONDS) if generator.random() < self._late_share else 0
 
     def run_merge(self, job):
         key = tuple(item and item.entry for item in job.args[2])
@@ -341,10 +349,11 @@ def main():
     parser.add_argument("--node-count", type=int)
     parser.add_argument("--phase-seconds", type=float, default=6, help="the duration of each of the two vote phases")
     parser.add_argument("--crashed-share", type=float, default=0, help="the nodes that have left since the era's draw")
+    parser.add_argument("--late-share", type=float, default=0, help="the groups whose tasks end late in an epoch")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
     gc.disable()
-    model = ExchangeModel(create_config(options), options.phase_seconds, options.crashed_share)
+    model = ExchangeModel(create_config(options), options.phase_seconds, options.crashed_share, options.late_share)
     for epoch in range(1, options.epochs + 1):
         while model.block_times.get(epoch, math.inf) > model.clock.time():
             model.mesh.scheduler.advance_time(1)
