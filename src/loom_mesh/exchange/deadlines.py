@@ -32,6 +32,7 @@ class Deadlines:
     def __init__(self, channel: Channel, assignment: Assignment) -> None:
         self._channel, self._assignment, self._topology = channel, assignment, assignment.era.exchange.topology
         self.start_time = math.inf  # Of the epoch's transfers, as far as this node knows.
+        self.release_time = math.inf  # Of the sketches.
         self.attested_mask = 0  # The groups that are known to have finished their task.
         self.announced_outputs: set[int] = set()  # Their parents claim that they exist.
 
@@ -111,7 +112,8 @@ class Deadlines:
         """The first of `outputs` appeared at `start_time`, and the latest at `progress_time`."""
         channel, stage, stage_seconds = self._channel, self._get_stage(outputs), self.estimate_stage_seconds(outputs)
         block_time, lead = channel.finalization_time, self._assignment.epoch - channel.local.state.epoch
-        if self.is_late_minority(outputs, missing) and (lead <= 1 or self._may_merge_early(outputs, missing)):
+        is_early = channel.is_in_window(self._assignment.epoch) and self._may_merge_early(outputs, missing)
+        if self.is_late_minority(outputs, missing) and (lead <= 1 or is_early):
             transfer_seconds = stage_seconds * (1 if self._is_network_slow() else USUAL_TRANSFER_SHARE)
             merge_time = block_time + self._estimate_grace_seconds(outputs, max(1, lead))
             if lead > 1 or self._is_network_slow():  # Senders may have deferred the input until that block.
@@ -123,6 +125,22 @@ class Deadlines:
             start_time = min(start_time, self.start_time, block_time + self._get_task_seconds())
         task_deadline = max(start_time, block_time) + self._estimate_task_seconds(outputs)
         return max(task_deadline, max(progress_time, block_time) + stage_seconds)
+
+    def compute_early_deadline(self, outputs: range, missing: Collection[int], evidence_time: float) -> float:
+        """Return when a first merge of two rounds omits a few late groups, or infinity unless the mesh is healthy.
+
+        Half of the `outputs` had arrived at `evidence_time`. A second of waiting costs as much as two omissions, but
+        an input that is in transit at the deadline splits the votes. See journal/late-groups.md.
+        """
+        channel, is_first_merge = self._channel, self._topology.round_count > 1 and not self._get_stage(outputs)
+        if not (is_first_merge and self.is_late_minority(outputs, missing) and self._may_merge_early(outputs, missing)):
+            return math.inf
+        if self._is_network_slow():
+            return math.inf
+        lead = self._assignment.epoch - channel.local.state.epoch
+        planned_time = channel.finalization_time + self._estimate_planned_seconds(lead)
+        wait_seconds = USUAL_TRANSFER_SHARE * self.estimate_stage_seconds(outputs)
+        return max(planned_time, max(evidence_time, self.release_time) + wait_seconds)
 
     def is_late_minority(self, outputs: range, missing: Collection[int]) -> bool:
         """Return whether tasks are sized, most `outputs` have arrived, and nothing shows that the others exist."""
@@ -137,8 +155,7 @@ class Deadlines:
         """With two rounds, a merge is due before the previous block. Full windows would explain `missing` inputs."""
         channel, is_merge = self._channel, outputs != self._topology.delta_outputs
         is_few = len(missing) <= max(1, MAX_EARLY_MISSING_SHARE * len(outputs))
-        is_funded = channel.is_in_window(self._assignment.epoch) and channel.has_room(0) and not channel.is_epoch_slow()
-        return is_merge and is_few and is_funded
+        return is_merge and is_few and channel.has_room(0) and not channel.is_epoch_slow()
 
     def _is_network_slow(self) -> bool:
         """After an epoch that outlasted the tasks, a missing input is probably in transit, and would split votes."""
@@ -152,8 +169,11 @@ class Deadlines:
         topology, timing, task_seconds = self._topology, self._channel.local.timing, self._get_task_seconds()
         pending_share = len(set(self._list_pending_groups(outputs))) / topology.group_count
         extra_seconds = max(SIZED_TASKS_PER_SHARE * pending_share * task_seconds, MIN_GRACE_HOPS * timing.hop_seconds)
-        planned_seconds = max(0, lead * PLANNED_EPOCH_TASKS * task_seconds - self._estimate_remaining_seconds())
-        return lead * self._limit_wait((planned_seconds + extra_seconds) / lead)
+        return lead * self._limit_wait((max(0, self._estimate_planned_seconds(lead)) + extra_seconds) / lead)
+
+    def _estimate_planned_seconds(self, lead: int) -> float:
+        """Return the time from the block `lead` epochs earlier until the first merges are due."""
+        return lead * PLANNED_EPOCH_TASKS * self._get_task_seconds() - self._estimate_remaining_seconds()
 
     def _estimate_remaining_seconds(self) -> float:
         """Return the time from the first merges to their block."""

@@ -24,21 +24,24 @@ class InputSet:
         deadlines: Deadlines,
         outputs: range,
         get_route: Callable[[int], Route],
-        request_output: Callable[[int], None],
+        request_output: Callable[[int], bool],
         on_due: Callable[[], None],
     ) -> None:
         """`on_due` is called once, when all `outputs` have arrived or the deadline has passed.
 
         Unlikely outputs get a shorter wait, and are requested only on evidence that they exist.
+        `request_output` returns False if the traffic window has no room for the request.
         """
         self._channel, self._deadlines, self._outputs = channel, deadlines, outputs
-        self._request_output, self._on_due = request_output, on_due
+        self._try_request, self._on_due = request_output, on_due
         self._missing = {output: get_route(output) for output in outputs}
         self._unlikely_outputs = deadlines.list_unlikely_outputs(outputs)
         self._timers = Timers(channel.outbox)
         self._source_times: list[float] = []  # When the sources of each arrived part should have had it.
         self._start_time = self._progress_time = self._half_time = math.inf
-        self.is_due = False
+        self._evidence_time = -math.inf  # The latest sign that a missing output may be in transit.
+        self._offered_streams: set[int] = set()
+        self.is_due = self._has_deferred_request = False
 
     def close(self) -> None:
         self._timers.close()
@@ -65,6 +68,16 @@ class InputSet:
                 if not self._deadlines.is_pending(other):
                     self.expect_output(other, now)
         self.start_deadline()
+
+    def record_offer(self, stream: int) -> None:
+        """A peer claims to hold the chunk of `stream`. If that is missing, it extends the early deadline once."""
+        if stream not in self._offered_streams and any(route.key.stream == stream for route in self._missing.values()):
+            self._offered_streams.add(stream)
+            self._evidence_time = self._channel.outbox.time()
+            self.update_estimates()
+
+    def _request_output(self, output: int) -> None:
+        self._has_deferred_request |= not self._try_request(output)
 
     def _may_wait_for_parent(self, output: int) -> bool:
         """Groups finish many seconds apart, so most queries for a missing sketch would precede it."""
@@ -98,6 +111,9 @@ class InputSet:
 
     def resume_transfers(self) -> None:
         """A traffic window has started, so both ends can afford what they have deferred."""
+        if self._has_deferred_request:
+            self._evidence_time, self._has_deferred_request = self._channel.outbox.time(), False
+            self.update_estimates()
         if self._start_time < math.inf:
             for output in self._missing.keys() - self._unlikely_outputs:  # The window may have had no room.
                 self.expect_output(output, min(self._channel.outbox.time(), self._half_time))
@@ -105,7 +121,7 @@ class InputSet:
             self._channel.resolver.reset_backoff(route.key.stream)
 
     def update_estimates(self) -> None:
-        """Call after each block."""
+        """Call after each block, and after the release of the sketches."""
         self._unlikely_outputs = self._deadlines.list_unlikely_outputs(self._outputs)
         if self._start_time < math.inf:
             self._update_deadline()
@@ -124,8 +140,13 @@ class InputSet:
         if not self._missing:
             return self._progress_time
         if self._missing.keys() <= self._unlikely_outputs:
-            return self._deadlines.compute_unlikely_deadline(self._outputs, self._progress_time)
-        return self._deadlines.compute_deadline(self._outputs, self._missing, self._start_time, self._progress_time)
+            deadline = self._deadlines.compute_unlikely_deadline(self._outputs, self._progress_time)
+        else:
+            deadline = self._deadlines.compute_deadline(
+                self._outputs, self._missing, self._start_time, self._progress_time
+            )
+        evidence_time = math.inf if self._has_deferred_request else max(self._half_time, self._evidence_time)
+        return min(deadline, self._deadlines.compute_early_deadline(self._outputs, self._missing, evidence_time))
 
     def _update_deadline(self) -> None:
         self._timers.cancel("deadline")
