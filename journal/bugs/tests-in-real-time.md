@@ -8,6 +8,7 @@ Only the first row had been seen to fail. The others are races by reading, and n
 | A poll for a text that lasted only until the next evaluation ended | The estimated loss, in `api/test_monitor.py` | Each evaluation waits for a permit |
 | A port was probed, freed and bound seconds later, or again after a restart. Any other test could get it meanwhile | All with real nodes, nginx or a browser | The fixture `reserve_port` locks a port below the ephemeral range |
 | A node had to be killed within a step of its upgrade. One that had passed the step never logged the awaited line again | `cli/test_upgrade.py` | The staged build holds each node at its step |
+| The last block before an upgrade needed a delta, but followed a killed node's failed views | The same | The upgrade is submitted after that node's eviction |
 | Timers of 10 to 300 ms had to outlast threads and syncs | The time share's alarm, the upgrade's proofs, the record transfer | `run_in_idle_time`: jobs run on the loop, whose clock advances only while it is idle |
 | Socket timeouts of 1 or 2 s | A slow response, a slow replay | A fake clock, and single requests |
 | The doctor's probes had 4.5 s | `cli/test_node_commands.py` | The tests read its first report that rests on a reply |

@@ -241,6 +241,8 @@ def test_two_upgrades_survive_kills_and_the_departure_of_every_founder_with_an_a
     for name in members:
         mesh.wait_for_log(name, "credited updates: [1-9]")
     mesh.kill_nodes("ada")
+    # Until then it fails some views, whose blocks can lack a delta too.
+    mesh.wait_until(lambda: mesh.read_status("bob").get("registry_size") == len(members))
     mesh.stage_release(first, *members)
     mesh.submit_upgrade("bob", NEXT_PROTOCOL)
 
