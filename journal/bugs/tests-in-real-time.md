@@ -1,11 +1,12 @@
 # Tests in real time failed now and then
 
 **Found by** CI, in which one test of 4,400 timed out and so refused a whole submission. A developer then read every test that uses a real clock, thread, socket or process.
-Only the first row had been seen to fail. The others are races by reading, and none of them is the product's.
+The first row is that failure, and the second hung in a run on oversubscribed cores. The others are races by reading, and none of them is the product's.
 
 | Race | Tests | Fix |
 |---|---|---|
 | A poll for a text that lasted only until the next evaluation ended | The estimated loss, in `api/test_monitor.py` | Each evaluation waits for a permit |
+| A wait without a timeout for the line of epoch 6, which a launcher skips if it fetches two epochs together | SIGTERM among four machines, in `testbed/cluster/test_real_mesh.py` | Any later epoch counts too |
 | A port was probed, freed and bound seconds later, or again after a restart. Any other test could get it meanwhile | All with real nodes, nginx or a browser | The fixture `reserve_port` locks a port below the ephemeral range |
 | A node had to be killed within a step of its upgrade. One that had passed the step never logged the awaited line again | `cli/test_upgrade.py` | The staged build holds each node at its step |
 | The last block before an upgrade needed a delta, but followed a killed node's failed views | The same | The upgrade is submitted after that node's eviction |

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import json
+import re
 import subprocess
 import sys
 import time
@@ -480,7 +481,8 @@ def test_sigterm_at_one_of_four_sharing_machines_ends_the_run_with_a_checked_rep
             for index in "0123"
         ]
         assert any("  loss " in line for line in launchers[0].stdout)
-        assert any("epoch   6/" in line for line in launchers[2].stdout)
+        # A launcher prints only the latest of the epochs that it fetches together.
+        assert any(int(epoch) >= 6 for line in launchers[2].stdout for epoch in re.findall(r"epoch +(\d+)/", line))
         launchers[2].terminate()
         assert [launcher.wait(300) for launcher in launchers] == [1, 0, 0, 0]
     report = json.loads((tmp_path / "0" / "report.json").read_text())
