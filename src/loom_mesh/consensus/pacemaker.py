@@ -21,6 +21,7 @@ TIMEOUT_BACKOFF = Backoff(max_exponent=12, growth=1.5)  # Per failed round, of t
 MAX_TIMEOUT_FACTOR, MAX_GROWN_SECONDS = 4, 10
 PREPARE_PHASES, MIN_VOTE_PHASES = 4.5, 1.5
 LEADER_SKEW_DELTAS = 1.5
+LEADER_TIMER_FACTOR = 1.5  # Each node measures its own phases, and the next leader's may be this much longer.
 # A lock's commit needs no leader, so a later view helps only nodes that have voted in one. That takes a proposal.
 LOCK_PHASES, CONTESTED_LOCK_PHASES = 12, 2.5
 # From the second block of view 0. A lock must arrive before the next proposal, so aggregators drop the votes earlier.
@@ -126,7 +127,8 @@ class Pacemaker:
         view = self.view
         if lacks_body and view not in self._proposals.equivocated_views and self._block_time < math.inf:
             spread_seconds = self.get_timeout_factor() * self.local.timing.spread_seconds
-            self._leader_times[view + 1] = self._compute_vote_deadline(self.get_phase_seconds(), spread_seconds)
+            seconds = self._compute_vote_deadline(self.get_phase_seconds(), spread_seconds) - self._block_time
+            self._leader_times[view + 1] = self._block_time + LEADER_TIMER_FACTOR * seconds
         self.open_view(view + 1)
 
     def schedule_timeout(self) -> None:
