@@ -129,3 +129,22 @@ def test_leader_of_two_rounds_signs_its_template_although_it_has_seen_no_result(
     monkeypatch.setattr(EpochExchange, "_record_evidence", lambda _: None)
     assert simulation.run_to_epoch(7)
     assert list_events(simulation, "template_received", 7) and not list_events(simulation, "proposed", 7)
+
+
+@pytest.mark.parametrize("is_delta_complete", [True, False])
+def test_proposal_in_place_of_a_due_template_gets_votes_only_for_an_incomplete_delta(
+    two_round_simulation, monkeypatch, is_delta_complete
+):
+    simulation, sign_template, add_slice = two_round_simulation, Consensus.sign_template, EpochExchange._add_slice
+
+    def drop_last_part(exchange, output, *arguments):
+        if is_delta_complete or (exchange.assignment.epoch, output) != (7, exchange._topology.delta_outputs[-1]):
+            add_slice(exchange, output, *arguments)
+
+    monkeypatch.setattr(EpochExchange, "_add_slice", drop_last_part)
+    monkeypatch.setattr(
+        Consensus, "sign_template", lambda item, epoch, *rest: epoch == 7 or sign_template(item, epoch, *rest)
+    )
+    assert simulation.run_to_epoch(7)
+    assert 0 in {item.fields["view"] for item in list_events(simulation, "proposed", 7)}
+    assert any(item.fields["view"] == 0 for item in list_events(simulation, "voted", 7)) != is_delta_complete

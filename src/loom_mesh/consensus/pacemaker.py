@@ -198,13 +198,9 @@ class Pacemaker:
         return spread_seconds / 10 + (1 if is_mostly_public else 2.5) * phase_seconds
 
     def _compute_template_seconds(self, phase_seconds: float, spread_seconds: float) -> float:
-        """Return how long a node with the whole delta awaits the template, which is signed once the first parts travel.
-
-        With two rounds of merges, that is usually at the parent's lock, and at the parent's block at the latest.
-        """
-        assignment = self.local.state.assignments[0]
-        if assignment.era.exchange.topology.round_count < 2 or self._view_time == math.inf:
-            return max(spread_seconds, phase_seconds)
-        is_second_leader = assignment.get_leader(1) == self.local.node_id
+        """Return how long a node with the whole delta awaits the template."""
+        if not self._proposals.is_template_due or self._view_time == math.inf:
+            return max(spread_seconds, phase_seconds)  # The leader signs it once the first parts travel.
+        is_second_leader = self.local.state.assignments[0].get_leader(1) == self.local.node_id
         phase_count = SECOND_LEADER_TEMPLATE_PHASES if is_second_leader else TEMPLATE_PHASES
         return max(0, self._epoch_time + phase_count * phase_seconds - self._view_time)

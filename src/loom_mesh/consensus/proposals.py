@@ -42,12 +42,16 @@ class ProposalTable:
         self.equivocated_views: set[int] = set()
         self.template: BlockTemplate | None = None
         self.derived_block: Block | None = None  # That of `template`.
+        # With two rounds of merges, an honest leader signs it by the parent's block. A proposal in its place would race
+        # that of the second leader, and gets votes only if the delta is incomplete.
+        assignment = parent.assignments[0]
+        self.is_template_due = assignment.has_task and assignment.era.exchange.topology.round_count > 1
 
     def find_proposal(self, view: int) -> Proposal | None:
         return None if view in self.rejected_views else self.by_view.get(view)
 
     def find_block(self, view: int) -> Block | None:
-        if view in self.equivocated_views:
+        if view in self.equivocated_views or (view == 0 and self.is_template_due):
             return None
         if view == 0 and self.derived_block:
             return self.derived_block
