@@ -192,7 +192,8 @@ def test_attackers_that_drain_credit_cause_no_overrun_and_no_stall():
 
 def simulate_benchmark(node_count):
     overrides = ["time_compression=1", f"node_count={node_count}", 'data={source="synthetic",location=""}']
-    return Simulation(convert_scenario(read_scenario(BENCHMARK_PATH, [*overrides, "duration_epochs=950"])))
+    overrides += ["duration_epochs=950", "mesh.payload_bytes=8000", "mesh.era_epochs=128"]
+    return Simulation(convert_scenario(read_scenario(BENCHMARK_PATH, overrides)))
 
 
 @pytest.mark.slow
