@@ -37,3 +37,14 @@ def test_accepted_bitmap_is_bounded_and_not_padded():
         bitmap = valid[: generator.randrange(len(valid))] + generator.randbytes(generator.randrange(40)) + b"\0"
         mask = decode_mask(bitmap)
         assert mask == 0 or len(bitmap) < len(encode_plain_mask(mask)) <= 4096
+
+
+def test_mask_with_a_member_in_every_block_pays_nothing_for_blocks():
+    mask = draw_mask(random.Random(0), 4000, 2 / 3, 1)
+    assert len(encode_mask(mask)) <= len(encode_mask(mask << BLOCK_BITS)) - 15
+
+
+@pytest.mark.parametrize(("run_length", "is_valid"), [(2**15, True), (2**15 + 128, False)])
+def test_runs_without_block_flags_are_bounded(run_length, is_valid):
+    code = "1111" + "0" * 10 + "0" * (run_length >> 7) + "10000000"
+    assert decode_mask(int(code, 2).to_bytes((len(code) + 7) // 8) + b"\0") == is_valid * (2**run_length - 1)

@@ -4,7 +4,7 @@ A plain bitmap is the little-endian mask and never ends with a zero byte. A comp
 is a big-endian bit string followed by a zero byte:
 
     a leading 1; the Rice parameter (3 bits); the number of 32-member blocks less one (10 bits)
-    one bit per block, set if the block has a member
+    one bit per block, set if the block has a member. If all have one, the bits are omitted and that number is 0
     the Rice codes of the lengths of the runs of members in those blocks; one non-member separates two runs
 """
 
@@ -45,7 +45,8 @@ def _compress_mask(mask: int) -> bytes:
     blocks = [bits[start : start + BLOCK_BITS] for start in range(0, len(bits), BLOCK_BITS)]
     runs = list(map(len, "".join(block for block in blocks if "1" in block).split("0")))
     parameter = min(range(8), key=lambda shift: shift * len(runs) + sum(run >> shift for run in runs))
-    header = f"1{parameter:03b}{len(blocks) - 1:010b}" + "".join("01"["1" in block] for block in blocks)
+    flags = "".join("01"["1" in block] for block in blocks)
+    header = f"1{parameter:03b}" + (f"{len(blocks) - 1:010b}{flags}" if "0" in flags else f"{0:010b}")
     code = header + "".join("0" * (run >> parameter) + f"{1 << parameter | run % (1 << parameter):b}" for run in runs)
     return int(code, 2).to_bytes((len(code) + 7) // 8) + b"\0"
 
@@ -55,18 +56,19 @@ def _decompress_mask(bitmap: bytes) -> int:
     code = f"{int.from_bytes(bitmap[:-1]):b}"
     if len(code) <= _HEADER_BITS:
         return 0
-    parameter, runs_start = int(code[1:4], 2), _HEADER_BITS + int(code[4:_HEADER_BITS], 2) + 1
+    parameter, last_block = int(code[1:4], 2), int(code[4:_HEADER_BITS], 2)
+    runs_start = _HEADER_BITS + last_block + bool(last_block)
     runs = [
         (len(quotient) - 1 << parameter) + int(remainder, 2)
         for quotient, remainder in re.findall(f"(0*)(1.{{{parameter}}}|)", code[runs_start:])
         if remainder
     ]
     flags = code[_HEADER_BITS:runs_start]
-    if not 0 < sum(runs) + len(runs) - 1 <= BLOCK_BITS * flags.count("1"):
+    if not 0 < sum(runs) + len(runs) - 1 <= (BLOCK_BITS * flags.count("1") if flags else _MAX_COMPRESSED_BITS):
         return 0
     bits = "0".join("1" * run for run in runs)
     blocks = (bits[start : start + BLOCK_BITS] for start in itertools.count(0, BLOCK_BITS))
-    mask = int("".join(next(blocks) if flag == "1" else "0" * BLOCK_BITS for flag in flags)[::-1], 2)
+    mask = int(("".join(next(blocks) if flag == "1" else "0" * BLOCK_BITS for flag in flags) or bits)[::-1], 2)
     # A relay must not be able to lengthen a certificate.
     return mask if len(bitmap) < len(encode_plain_mask(mask)) else 0
 

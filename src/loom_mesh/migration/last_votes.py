@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-from loom_mesh.chain.bitmaps import decode_mask, encode_mask
+from loom_mesh.chain.bitmaps import decode_mask, encode_plain_mask
 from loom_mesh.chain.genesis import Predecessor
 from loom_mesh.chain.records import Index, Kind, Record, Signature, hash_block
 from loom_mesh.chain.signing import Verifier, build_vote_message
@@ -75,7 +75,8 @@ class EndCertificate:
         certificate, added = self._entry.certificate, self._find_new_signatures()
         mask = decode_mask(certificate.aggregate.signers) | sum(1 << index for index in added)
         signature = self._verifier.scheme.combine_signatures([certificate.aggregate.signature, *added.values()])
-        aggregate = replace(certificate.aggregate, signers=encode_mask(mask), signature=signature)
+        # The predecessor's release may not read this one's compressed bitmaps.
+        aggregate = replace(certificate.aggregate, signers=encode_plain_mask(mask), signature=signature)
         return encode_run_end(self._parent, replace(self._entry, certificate=replace(certificate, aggregate=aggregate)))
 
     def _find_new_signatures(self) -> Mapping[int, bytes]:
