@@ -16,6 +16,8 @@ A base expires at most 2.7 usual epochs after that time, so the existing poll re
 | The same on home links | 13.6% → 0 | 21 → 0 | 3.0 bytes, unchanged |
 | 48 unpaced nodes on home links | 0.7% → 0 | 11 → 0 | 51 bytes, unchanged |
 
+The tester's script then passed on 40 real nodes (one run, which also had later changes of the exchange).
+
 **Not built.** A poll of three peers every two epochs would cost each non-signer up to 180 bytes an epoch (calculated). Accepting only an unexpired base would refuse `latest` during each poll.
 
 **Test.** `test_node_that_signs_no_certificate_is_current_until_it_is_cut_off` in `tests/sync/test_tip_evidence.py`.

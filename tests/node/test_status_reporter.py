@@ -274,6 +274,13 @@ def test_status_shows_the_credit_of_an_expired_account(monkeypatch):
     assert (core.get_status().node_id, core.get_status().credit) == (None, 16)
 
 
+def test_ban_of_a_key_without_an_account_is_reported(monkeypatch):
+    core = create_simulation().admit_host().process.core
+    account = ExpiredAccount(hash_public_key(core.local.key.public_key), 16, is_banned=True)
+    monkeypatch.setattr(ChainState, "find_expired_account", {account.key_hash: account}.get)
+    assert core.get_status().phase == "banned" and "is banned" in core.get_status().stall_reason
+
+
 def test_restarted_node_does_not_deny_a_task_that_it_computed():
     simulation = create_simulation()
     host = simulation.hosts[0]

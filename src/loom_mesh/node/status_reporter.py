@@ -157,7 +157,7 @@ class StatusReporter:
         state, node_id = self.local.state, self.local.node_id
         if state.is_finished:
             return "finished" if self._ledger.tip_epoch >= 0 else "syncing"
-        if node_id in state.banned:
+        if state.is_banned_key(self.local.key.public_key):  # In a successor, such a key has no account.
             return "banned"
         if consensus is None or not self._ledger.is_caught_up:
             return "syncing"
