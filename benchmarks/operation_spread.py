@@ -33,7 +33,7 @@ OPERATIONS = [(70, True)] * 3 + [(175, True)] + [(70, False)] * 6 + [(100, False
 PART_BYTES = 1000
 GUARANTEED_BYTES = OPERATION_SHARE * 77_000
 RULES = SimpleNamespace(scheme=Mock())
-ASSIGNMENT = SimpleNamespace(era=SimpleNamespace(group_count=64, candidate_count=4000), leader=None, has_task=True)
+ASSIGNMENT = SimpleNamespace(era=SimpleNamespace(group_count=64, candidate_count=4000), leader=None)
 
 
 class ModelledGossip(OperationGossip):
@@ -59,7 +59,7 @@ class Uplink:
 
     def queue_message(self, priority, receiver, message, byte_count):
         """Return the bytes that it adds."""
-        waiting = reversed(self._queues[priority]) if priority in (Priority.GOSSIP, Priority.DEFERRED_GOSSIP) else ()
+        waiting = reversed(self._queues[priority]) if priority == Priority.GOSSIP else ()
         last = next((item for item in waiting if item.receiver == receiver), None)
         if last and last.byte_count + byte_count <= self._mesh.network.datagram_bytes:
             last.messages.append(message)

@@ -128,11 +128,6 @@ class RelayTree:
     def _arrival_order(self) -> Integers:
         return self._relays[np.argsort(self._arrival_times[self._relays], kind="stable")]
 
-    @functools.cached_property
-    def upper_nodes(self) -> frozenset[int]:
-        """Those that have grandchildren."""
-        return frozenset(self._parents[self.child_counts > 0].tolist()) - {NO_NODE}
-
     def get_arrival_time(self, node_id: int | None) -> float:
         """It is infinite outside the tree."""
         is_known = node_id is not None and node_id < len(self._classes)

@@ -33,15 +33,12 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.signatures import FailureCounter
-from loom_mesh.membership import deferral
-from loom_mesh.membership.operation_requests import OperationRequests
 from loom_mesh.membership.pool import (
     SHORT_OPERATION_BYTES,
     OperationPool,
     get_subject,
     is_expired_evidence,
     is_expiring,
-    is_redundant_presence,
     is_worth_clearing,
     measure_coverage,
     needs_prompt_credit,
@@ -59,7 +56,7 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import MAX_OPERATION_ID_COUNT, OperationAnnouncement, OperationPush, OperationRequest
 from loom_mesh.overlay.bodies import compute_inline_bytes, derive_operation_id, hash_encoded_operation
-from loom_mesh.overlay.broadcast import Broadcast
+from loom_mesh.overlay.broadcast import REQUEST_DELAY_HOPS, Broadcast
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.neighbors import Neighbors
@@ -69,6 +66,9 @@ MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same rece
 MAX_PENDING_EPOCHS = 12
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 UPLOAD_FACTOR = 1.35  # Pushes and replies end at this multiple of one body for each planned child.
+REQUEST_TIMEOUT_HOPS = 4
+MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
+MAX_SURPLUS_REQUEST_COUNT = 3  # Per epoch, beyond the quotas. Such an operation may have a guaranteed share.
 ANNOUNCEMENT_DELAY_EPOCHS = 0.5  # To the subscribers, so that they get few announcements.
 AGE_TOLERANCE = 0.8  # An announcement also names the operations that are this close to their due age.
 # They bound the time for which a leader holds an operation before it names it.
@@ -83,7 +83,6 @@ class _Forwarded:
     time: float
     is_climbing: bool
     is_urgent: bool
-    is_deferrable: bool
     holders: set[int | None]  # The peers that have sent, received or announced it.
     informed: set[int] = field(default_factory=set)  # They got its id, and may request it once.
 
@@ -126,19 +125,16 @@ class OperationGossip:
         self._get_pending_state, self._random = get_pending_state, generator
         self._forwarded: dict[bytes, _Forwarded] = {}  # By id.
         self._waiting = OperationPool()  # Not verified: early, beyond a quota, or redundant so far.
-        self._batch: list[_Forwarded] = []  # For the children without grandchildren.
         self._scheme = FailureCounter(local.rules.scheme)
         self._pending: _Pending | None = None  # Computed on demand.
         self._quotas, self._uploaded_bytes = Quotas(local.plan.body_bytes), 0
         self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
-        self._requests = OperationRequests(
-            outbox,
-            lambda: self._local.timing.hop_seconds,
-            self._list_missing_ids,
-            lambda sender: self._quotas.is_full(self._find_climbing_quota(sender)),
-        )
+        self._offers: dict[int, dict[bytes, None]] = {}  # The announced ids that this node lacks, by peer.
+        self._refused_offers: dict[int, dict[bytes, None]] = {}  # Those whose request the budget has refused.
+        self._offer_counts: Counter[int] = Counter()
         self._reordering_counts: Counter[bytes] = Counter()
-        self._routine_bytes = 0
+        self._request_deadlines: dict[bytes, float] = {}
+        self._routine_bytes = self._surplus_request_count = 0
         self._finalization_time = outbox.time()
         self.has_failed_view = False  # In the open epoch. Full relays may then have dropped its operations.
         self.has_failed_block = False  # Likewise. Nodes may have lacked its operations, and cannot afford a repair.
@@ -159,10 +155,13 @@ class OperationGossip:
         if self._pending and not self._pending.operation_ids <= self._forwarded.keys():
             self._pending = None
         self._waiting.handle_finalization()
-        self._uploaded_bytes = self._routine_bytes = 0
+        self._uploaded_bytes = self._routine_bytes = self._surplus_request_count = 0
+        self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
         self._forgers.clear()
+        self._offer_counts.clear()
         self._reordering_counts.clear()
-        for node_id, ids in self._requests.start_epoch().items():
+        refused_offers, self._refused_offers = self._refused_offers, {}
+        for node_id, ids in refused_offers.items():
             self.handle_announcement(node_id, OperationAnnouncement(tuple(ids)))
 
     def _select_retained_items(self) -> dict[bytes, _Forwarded]:
@@ -205,16 +204,11 @@ class OperationGossip:
         timing, is_small, now = self._local.timing, needs_prompt_credit(self._local.state), self._outbox.time()
         max_age = (PROMPT_SPREAD_EPOCHS if is_small else MAX_SPREAD_EPOCHS) * timing.epoch_seconds
         age = min(max_age, 2 * self._get_phase_seconds())
-        deferred_age = age + deferral.NAMING_DELAY_PHASES * self._get_phase_seconds()
         if self.has_failed_view and not is_small:
             age = max(age, now - self._finalization_time)
         urgent_age = 0 if is_small else min(max_age, self._get_phase_seconds() - 2 * timing.hop_seconds)
-        deferred_age = max(age, deferred_age) * self._should_defer()
-        return [
-            item.operation
-            for item in self._forwarded.values()
-            if now >= item.time + max(urgent_age if item.is_urgent else age, item.is_deferrable * deferred_age)
-        ]
+        items = self._forwarded.values()
+        return [item.operation for item in items if now >= item.time + (urgent_age if item.is_urgent else age)]
 
     def _must_inline_body(self) -> bool:
         """A backlog that full relays have dropped would otherwise fail every view, and outlast each default block."""
@@ -276,8 +270,10 @@ class OperationGossip:
         for operation_id in announcement.operation_ids:
             if item := self._forwarded.get(operation_id):
                 item.holders.add(sender)
-            else:
-                self._requests.add_offer(sender, operation_id)
+            elif self._offer_counts[sender] < MAX_REQUESTED_COUNT:
+                self._offer_counts[sender] += 1
+                self._offers.setdefault(sender, {})[operation_id] = None
+                self._schedule_request(sender, REQUEST_DELAY_HOPS)
 
     def handle_request(self, sender: int, request: OperationRequest) -> None:
         for item in filter(None, map(self._forwarded.get, request.operation_ids)):
@@ -339,8 +335,8 @@ class OperationGossip:
             pending_ids, failure_count = self._get_pending().operation_ids, self._scheme.failure_count
             if operation_id in pending_ids if known else self._apply_operation(sender_key, operation):
                 pending_ids.add(operation_id)
-                flags = is_climbing, _is_urgent(state, operation), deferral.is_deferrable(state, operation)
-                item = _Forwarded(operation, len(data), local.state.epoch, self._outbox.time(), *flags, {sender})
+                now, is_urgent = self._outbox.time(), _is_urgent(state, operation)
+                item = _Forwarded(operation, len(data), local.state.epoch, now, is_climbing, is_urgent, {sender})
                 self._charge_quotas(item)
                 is_suspect = sender == local.node_id and classify_operation(state, operation) == SUSPECT_CLASS
                 self._spread_operation(operation_id, item, sender, is_suspect)
@@ -369,34 +365,15 @@ class OperationGossip:
 
     def _spread_operation(self, operation_id: bytes, item: _Forwarded, sender: int | None, is_suspect: bool) -> None:
         neighbors = self._get_neighbors()
-        item.holders.update(self._requests.list_announcers(operation_id))
+        item.holders.update(node for node, ids in self._offers.items() if operation_id in ids)
         self._forwarded[operation_id] = item
         if item.is_climbing:
-            self._push_operation(item, neighbors.parents, Priority.LIVENESS if is_suspect else Priority.GOSSIP)
-        children = neighbors.children
-        if children and item.is_deferrable and self._should_defer():
-            children = [node for node in children if node in neighbors.upper_nodes]
-            self._batch.append(item)
-            is_upper = self._local.node_id in neighbors.upper_nodes  # The others receive batches.
-            seconds = is_upper * deferral.BATCH_PHASES * self._get_phase_seconds()
-            self._timers.schedule("batch", seconds, self._send_batch)
+            self._push_operation(item, neighbors.parents, is_suspect)
         if self._has_upload_room():
-            self._push_operation(item, children)
+            self._push_operation(item, neighbors.children)
         if sender is not None:
-            self._broadcast.record_operation(sender, self._requests.is_requested(operation_id))
+            self._broadcast.record_operation(sender, operation_id in self._request_deadlines)
         self._schedule_announcements()
-
-    def _should_defer(self) -> bool:
-        now, seconds, items = self._outbox.time(), self._get_phase_seconds(), self._forwarded.values()
-        ages = ((now - item.time) / seconds for item in items if item.is_deferrable)
-        return deferral.should_defer(self._local.state, ages)
-
-    def _send_batch(self) -> None:
-        items, self._batch, neighbors = self._batch, [], self._get_neighbors()
-        children = [node for node in neighbors.children if node not in neighbors.upper_nodes]
-        for item in items:
-            if self._has_upload_room():
-                self._push_operation(item, children, Priority.DEFERRED_GOSSIP)
 
     def _has_recent_version(self, operation: Operation) -> bool:
         """Return whether a similar operation is spreading, after which `operation` would still be valid."""
@@ -412,8 +389,6 @@ class OperationGossip:
             is_best = can_count_misses(state, operation) and all(measure_coverage(item) <= coverage for item in rivals)
             return not (is_best or is_worth_clearing(state, self._get_pending().editor, operation))
         if isinstance(operation, Presence):
-            if is_redundant_presence(state, operation) and operation.node_id not in self._local.state.registry:
-                return can_wait  # A named body registers its author, which has not seen that body.
             return any(isinstance(item, Presence) and item.node_id == operation.node_id for item in recent)
         return not needs_prompt_credit(self._local.state) and any(
             MIN_RECEIPT_GAIN * measure_coverage(item) > measure_coverage(operation)
@@ -421,15 +396,20 @@ class OperationGossip:
             if get_subject(item) == subject
         )
 
-    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], priority: Priority = Priority.GOSSIP) -> None:
-        """A few short urgent operations pass an uplink that votes fill."""
+    def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], is_suspect: bool = False) -> None:
+        """`is_suspect`: it cancels this node's own misses. A few short urgent ones pass an uplink that votes fill."""
         is_light = item.byte_count <= SHORT_OPERATION_BYTES and self._uploaded_bytes < self._local.plan.body_bytes
-        priority = Priority.CONTROL if priority == Priority.GOSSIP and item.is_urgent and is_light else priority
+        priority = Priority.CONTROL if item.is_urgent and is_light else Priority.GOSSIP
         receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
         item.holders.update(receivers)
         self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count)
-        on_refused = functools.partial(self._handle_refused_push, item)
-        self._outbox.send_message(receivers, message, TrafficAccount.MEMBERSHIP, priority, on_refused=on_refused)
+        self._outbox.send_message(
+            receivers,
+            message,
+            TrafficAccount.MEMBERSHIP,
+            Priority.LIVENESS if is_suspect else priority,
+            on_refused=functools.partial(self._handle_refused_push, item),
+        )
 
     def _handle_refused_push(self, item: _Forwarded, node_id: int) -> None:
         """A later announcement names the operation, so that `node_id` can request it."""
@@ -457,9 +437,7 @@ class OperationGossip:
         max_time = self._outbox.time() - AGE_TOLERANCE * self._get_phase_seconds()
         node_ids = neighbors.sources if is_upward else (*neighbors.subscribers, *neighbors.substitutes)
         items = {key: item for key, item in self._forwarded.items() if item.is_climbing or not is_upward}
-        is_deferring = not is_upward and self._should_defer()
-        deferred_time = max_time - is_deferring * deferral.ANNOUNCEMENT_DELAY_PHASES * self._get_phase_seconds()
-        if any(item.time > deferred_time for item in items.values()):
+        if any(item.time > max_time for item in items.values()):
             items = {key: item for key, item in items.items() if item.time <= max_time}
             self._schedule_announcements([is_upward])
         pending_ids = self._get_pending().operation_ids if node_ids and items else ()
@@ -468,7 +446,6 @@ class OperationGossip:
                 key
                 for key, item in items.items()
                 if key in pending_ids and node_id not in item.holders and node_id not in item.informed
-                if node_id in neighbors.upper_nodes or item.time <= deferred_time or not item.is_deferrable
             ][:MAX_OPERATION_ID_COUNT]
             for operation_id in ids:
                 items[operation_id].informed.add(node_id)
@@ -483,7 +460,31 @@ class OperationGossip:
                     on_refused,
                 )
 
-    def _list_missing_ids(self, operation_ids: Iterable[bytes]) -> list[bytes]:
-        ids = [key for key in operation_ids if key not in self._forwarded]
-        waiting_ids = {derive_operation_id(item) for _, item in self._waiting.iterate_operations()} if ids else ()
-        return [key for key in ids if key not in waiting_ids]
+    def _schedule_request(self, node_id: int, hop_count: float) -> None:
+        request = functools.partial(self._send_request, node_id)
+        self._timers.schedule(("request", node_id), hop_count * self._local.timing.hop_seconds, request)
+
+    def _send_request(self, node_id: int) -> None:
+        """Request each operation from one announcer at a time, and from each at most once."""
+        now, offered = self._outbox.time(), [key for key in self._offers.pop(node_id) if key not in self._forwarded]
+        waiting_ids = {derive_operation_id(item) for _, item in self._waiting.iterate_operations()} if offered else ()
+        offered = [key for key in offered if key not in waiting_ids]
+        if self._quotas.is_full(self._find_climbing_quota(node_id)):
+            offered = offered[: min(1, MAX_SURPLUS_REQUEST_COUNT - self._surplus_request_count)]
+            self._surplus_request_count += len(offered)
+        if awaited := [key for key in offered if self._request_deadlines.get(key, now) > now]:
+            self._offers[node_id] = dict.fromkeys(awaited)
+            self._schedule_request(node_id, REQUEST_TIMEOUT_HOPS)
+        if ids := tuple(key for key in offered if key not in awaited)[:MAX_OPERATION_ID_COUNT]:
+            deadline = now + REQUEST_TIMEOUT_HOPS * self._local.timing.hop_seconds
+            self._request_deadlines.update(dict.fromkeys(ids, deadline))
+            on_refused = functools.partial(self._handle_refused_request, ids)
+            self._outbox.send_message(
+                [node_id], OperationRequest(ids), TrafficAccount.MEMBERSHIP, on_refused=on_refused
+            )
+
+    def _handle_refused_request(self, ids: Sequence[bytes], node_id: int) -> None:
+        """`node_id` announces each operation once, so its offers stay until the next window."""
+        for key in ids:
+            self._request_deadlines.pop(key, None)
+        self._refused_offers.setdefault(node_id, {}).update(dict.fromkeys(ids))

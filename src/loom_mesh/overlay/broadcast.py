@@ -135,7 +135,6 @@ class Broadcast:
             subscribers=subscribers.nodes[stream],
             substitutes=substitutes,
             fan_out=subscribers.get_limit(stream, 1),
-            upper_nodes=self._trees.trees[stream].upper_nodes,
         )
 
     def handle_finalization(self, local: LocalState, trees: BroadcastTrees) -> None:

@@ -1,6 +1,6 @@
 """A node's edges in one tree of the broadcast."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 from typing import NamedTuple
 
 
@@ -12,4 +12,3 @@ class Neighbors(NamedTuple):
     subscribers: Sequence[int]
     substitutes: Sequence[int]  # While no registered public node answers.
     fan_out: int  # The planned number of children.
-    upper_nodes: Set[int] = frozenset()  # Of the whole tree: those with planned grandchildren.

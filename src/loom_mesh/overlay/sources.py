@@ -127,10 +127,7 @@ class Sources:
 
     def _draw_backups(self, node_id: int) -> list[int]:
         """Keep the working ones, but replace the oldest from time to time. No attacker can take a place in advance."""
-        # The lower nodes of the second tree get operations too late to repair a large subtree.
-        is_upper = node_id in self._trees.trees[Stream.OPERATIONS].upper_nodes
-        tree = self._trees.trees[Stream.OPERATIONS if is_upper else Stream.CONSENSUS]
-        planned = set(itertools.chain(*self._planned_nodes))
+        tree, planned = self._trees.trees[Stream.CONSENSUS], set(itertools.chain(*self._planned_nodes))
         count = max(1, SOURCE_COUNT - len(planned - self._silent_epoch_counts.keys()))
         nodes = [node for node in self._drawn_nodes if node not in planned and tree.can_connect(node_id, node)]
         nodes = [node for node in nodes if node not in self._failed_nodes]
