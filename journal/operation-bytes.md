@@ -47,6 +47,19 @@ A proof of genesis 4 or 5 still carries its key and an Ed25519 signature, becaus
 - An invitation precedes the keys, so its owner could try keys until the sum suits it. There the admission id derives from the invitation's id. The operator's file holds both ids already, so its labels still match.
 - A light client verifies the sum, with whichever admission key and message the untrusted state names. That is safe only if the two messages differ: otherwise a false admission key cancels a rogue key. `tests/chain/test_joins.py` tries that.
 
+## Results
+
+| Mean bytes, before and after | 4,000 nodes, blocks 13 to 32 and to 39 (R) | 128 nodes, 125 blocks, seed 1 (S) | Seed 2 (S) |
+|---|---|---|---|
+| Join | 324; 239 | 320; 236 | 321; 236 |
+| First receipt | 174; 144 | 202; 171 | 198; 164 |
+| Further receipt | 109; 90 | 95; 76 | 100; 77 |
+| Proof | 122; 90 | 122; 90 | 122; 90 |
+| Body | 2,601; 2,266 | | |
+
+No honest founder that kept running lacked credit in the simulations (`benchmarks/credit_bytes.py`). The later real run, at `95dcf7be`, had other changes too, so the effect on the epoch was not measured alone.
+One of them deferred operations into batches, and its processors were starved. Joins then took 6.4 blocks instead of 5.0, and 4 of 87 had expired in their block. They last only 8, which shorter epochs may make too few.
+
 ## Not built
 
 Each would add a second path to a mechanism for under 1% of a node's uplink (C).
