@@ -103,7 +103,7 @@ second one gets its delta so much later than the third that their proposals race
 
 | Rejected | Why |
 |---|---|
-| Starting the timer of a missing template before the node's own delta | It saves up to 8.6 s in 4% of the epochs. But 5% of the blocks arrive up to 5 s after the median delta (R), and half of that saving would make a third of them race the next proposal (C). Two of 55 simulated templates were that late, because their leaders signed them only with the first parts |
+| Starting the timer of a missing template before the node's own delta, [later built for two rounds](overdue-templates.md) | It saves up to 8.6 s in 4% of the epochs. But 5% of the blocks arrive up to 5 s after the median delta (R), and half of that saving would make a third of them race the next proposal (C). Two of 55 simulated templates were that late, because their leaders signed them only with the first parts |
 | Signing a template by a timer, which would remove those cases | It reveals a beacon value earlier than today |
 | Treating a split as an equivocation, at once | It fails the views that one block would have won, as when only the leader lacks a part |
 | The leader asks the collectors whether the merge is attested | A new message, and the race remains for an attestation that follows the reply |

@@ -16,7 +16,7 @@ From the quorum's vote to the first certificate, a phase took 1.7 to 2.2 s under
 So four hops take about 1.5 s. The other 0.6 to 0.8 s are votes that an aggregator holds between two milestones, most of them in the cells. The model now has these loads.
 
 Two suspects were innocent (R). The commit vote follows the lock by 0.02 s. With an early delta, the prepare vote follows the parent's block by 0.3 s, because the template left at the parent's lock.
-In 3 of 35 epochs, the template or its body was 1 to 3 s late. The pace delayed only blocks 3 to 6, by 5 s each, before the first measurements. It allows 0.91 of two measured phases, so it follows faster epochs (C).
+In 3 of 34 epochs, the template or its body was 1 to 3 s late. The pace delayed only blocks 3 to 6, by 5 s each, before the first measurements. It allows 0.91 of two measured phases, so it follows faster epochs (C).
 
 ## Options
 

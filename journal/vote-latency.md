@@ -107,6 +107,6 @@ Every code that is small needs nearly all votes, and the last of them cost as mu
 
 ## What remains
 
-Of 1.7 s (M), 0.5 s are transmission and propagation, 0.55 s bulk datagrams (C), and the rest the distance between milestones. Finer ones cost the upper aggregators 3 kB per 0.3 s.
+[A later entry](vote-hops.md) measures each hop. Of 1.7 s (M), 0.5 s are transmission and propagation, 0.55 s bulk datagrams (C), and the rest the distance between milestones. Finer ones cost the upper aggregators 3 kB per 0.3 s.
 
 Voters wait 6% of their time for the block (R). Failed views are most of it: in 57 of 60 first views, the vote followed the applied delta within 0.3 s. The others [had a late block](failed-views.md#bounded-delays).

@@ -11,3 +11,6 @@
 **Cost.** A silent leader after a withholding one costs that whole view too.
 
 **Test.** The same one.
+
+**Again.** Faster operations redrew that test's timing. Each node measures its own phases, and the second leader's view 0 lasted 12 s where another node's lasted 6. The wait now covers 1.5 whole views.
+Of 24 seeds, 2 end in view 2 instead of 5 (simulated).

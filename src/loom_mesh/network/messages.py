@@ -43,7 +43,10 @@ Outline: TypeAlias = tuple[OperationId | Operation, ...]  # A body with ids in p
 
 
 class Contribution(Record, frozen=True, tag=1):
-    """Signatures from range `index` at `level` of an aggregation tree. The bitmap starts at that range."""
+    """Signatures from range `index` at `level` of an aggregation tree. The bitmap starts at that range.
+
+    A report above level 0 may leave out a block's `digest` that its sender has sent to the receiver before.
+    """
 
     topic: Topic
     digest: OptionalDigest
