@@ -62,8 +62,7 @@ class Priority(IntEnum):
     GOSSIP = 5  # Operations, which no vote should wait for. Those for one peer share datagrams.
     BULK = 6
     PREFETCH = 7
-    DEFERRED_GOSSIP = 8  # Operations that no leader names soon, for nodes that relay few. They share datagrams too.
-    BACKGROUND = 9
+    BACKGROUND = 8
 
 
 class NetworkStatus(Struct, frozen=True):

@@ -101,8 +101,7 @@ class Pacer:
 
     def queue_message(self, message: OutboundMessage) -> None:
         """Append a message. A full queue drops its oldest messages, which are the most likely to be obsolete."""
-        queue = self._queues[message.priority]
-        is_gossip = message.priority in (Priority.GOSSIP, Priority.DEFERRED_GOSSIP)
+        queue, is_gossip = self._queues[message.priority], message.priority == Priority.GOSSIP
         if is_gossip and self._try_bundle_message(message):
             return
         queue.append(message)
