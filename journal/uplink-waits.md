@@ -57,12 +57,12 @@ Real aggregators send bulk data for about a third of their time, so the gain wou
 ## Wrong guesses
 
 - **That congestion control holds the uplink back.** It is off below 32 datagrams a second, and real nodes are told their rate. A part waited 1.5 to 1.7 s, of which 1.0 to 1.1 s for other parts, and the link was busy throughout (S).
-- **That first messages wait for paths.** Votes, certificates and parts waited at most 0.03 s on average, since their paths are declared ahead. A subscription to a new source waits 0.7 s, and a tenth of them over 2.2 s (S, 512 nodes).
+- **That first messages wait for paths.** At the benchmark's churn, votes, certificates and parts waited at most 0.04 s on average, since their paths are declared ahead. A subscription to a new source waits 0.7 s, and a tenth of them over 2.2 s (S, 512 nodes).
 - **That the test bed's token bucket lets a vote pass.** Its router serializes each packet regardless.
 
 ## What remains
 
 - The pacer adds 14 bytes of Ethernet to each datagram, as real shapers and the simulator do. The router of real runs does not, so a backlogged uplink idles for about 4% there (C).
 - We did not count how long refusals by the traffic budget hold parts back.
-- 68% of the nodes finalize 0.3 to 1.7 s later after the first than they had locked (R). The first tenth shows no such difference, which suggests that the 80 nodes of a machine compete for its 8 cores. A replayed node of a mesh of
-  1,000 used 17 ms around a finalization, and 181 ms an epoch. A third of the former applies the pending operations again. Signature checks take 54 ms of the latter, and the transport's sending about 5%. No single step was worth a change.
+- 68% of the nodes hold a lock about 3 s after the first, but need up to 1.7 s longer to finalize (R). The first tenth shows no such difference, which suggests that the 80 nodes of a machine compete for its 8 cores. A replayed node of a mesh of
+  1,000 used 17 ms around a finalization, and 181 ms an epoch. About a quarter of the former applies the pending operations again. Signature checks take 54 ms of the latter, and the transport's sending about 5%. No single step was worth a change.
