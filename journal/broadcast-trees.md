@@ -2,6 +2,7 @@
 
 **M**: `benchmarks/broadcast_tree.py`, the product's `Broadcast` alone on modelled links, with 4,000 nodes, 590 bytes per copy, 1% loss, and 14 certificates per seed.
 **S**: whole simulated meshes. **R**: 4,000 real processes. **C**: calculated. A time runs from the first origin until 70% of the nodes hold the certificate.
+[Slots](relay-slots.md) have since replaced the lowest levels of the first tree.
 
 ## Problem
 

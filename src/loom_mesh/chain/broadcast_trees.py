@@ -78,6 +78,7 @@ class BroadcastTrees:
         is_upper = np.zeros(len(classes), bool)
         is_upper[relays[is_suitable][: len(nodes) // NODES_PER_UPPER_RELAY]] = True
         order = relays[np.lexsort((-speeds[relays], (penalties + 5 * is_upper)[relays]))]
+        # Each penalty from that of an aggregator on also lowers a relay's slots for leaves.
         consensus = RelayTree(CONSENSUS_SHAPE, order, leaves, classes, 1 / shares, (1 + penalties // 4) / shares)
         penalties += 5 * (consensus.child_counts >= MIN_HEAVY_CHILD_COUNT) + MERGE_PENALTIES[merge_rounds]
         costs = (1 + penalties // 4) / np.minimum(shares, 1)

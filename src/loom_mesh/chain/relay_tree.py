@@ -4,7 +4,7 @@ Each node has a fixed position in [0, 1). The best node of an interval supplies 
 in a priority search tree. So the fan-out has an exact bound, and the best nodes have the largest subtrees.
 
 Only the best nodes form that inner tree. Each has slots for further children in proportion to its rate, and the other
-nodes take those by hashing. So the last copies of all relays leave at about the same time.
+nodes take those by hashing. So the last copies of all relays leave at about the same time. See journal/relay-slots.md.
 """
 
 import functools
@@ -107,7 +107,7 @@ class RelayTree:
         self._parents = np.full(len(classes), NO_NODE)
         self._arrival_times = np.full(len(classes), math.inf)
         self.child_counts = np.zeros(len(classes), np.int64)
-        self.leaf_fan_outs = np.zeros(len(classes), np.int64)  # A relay takes leaves up to this many children.
+        self.leaf_fan_outs = np.zeros(len(classes), np.int64)  # With an even share of the nodes that cannot relay.
         self.roots: list[int] = []
         inner_count = max(MIN_INNER_COUNT, int(shape.inner_share * (len(relays) + len(leaves))))
         inner, outer = relays[:inner_count], relays[inner_count:]
