@@ -8,7 +8,7 @@
 A node received about 5 kB of operations an epoch, for bodies of 2.9 kB (R, `64392bb3`). Headers were 1.1 kB and duplicates about 0.9 kB; announcements and requests added 0.6 kB.
 A tenth of the nodes sent 11 kB or more, ahead of their sketches. The aim was 1.15 bodies, evenly spread.
 
-| X, one seed, on `64392bb3` | From the sketches' attestation to the delta, s |
+| X, one epoch of one seed, on `64392bb3` | From the sketches' attestation to the delta, s |
 |---|---|
 | Three children, ahead of the sketches | 41.4 |
 | One child for every node: the bound for striping | 39.6 |

@@ -12,7 +12,7 @@ Replaying the chain gives each node's planned parent, and the event logs give ea
 | Queues and verification | The median hop of a prepare certificate was 0.03 to 0.06 s *faster* than planned below the first level. The plan allows 0.13 s besides the copies |
 | Departed or lagging relays | About 1% of those with three or more children. Most had no miss yet, so an earlier demotion would gain little |
 | A departed root | About 0.4 s in each of the seven epochs that its misses take |
-| The finalization | 75% had finalized 0.7 s later than they had locked. At 1.25 times the true speed that difference vanished, so it was mostly the test machines' CPU |
+| The finalization | Until 75% had finalized took 0.7 s longer than until they had locked. At 1.25 times the true speed that difference vanished, so it was mostly the test machines' CPU |
 | **The plan itself** | 2.6 s for 75% and 3.1 s for 90%, of 3.1 to 3.4 and 3.8 to 4.3 s |
 
 So the [priority search tree](broadcast-trees.md) was the cost. An interval's size ignores the rate of its head, so slow nodes ended branches late. Public nodes of any rate supplied
