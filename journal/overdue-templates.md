@@ -28,7 +28,9 @@ The third rule follows from the second. The test bed's attackers that rewrite me
 
 Except for four silent leaders, the columns compare commits between which the exchange changed too. The mean epoch of those meshes did not move, since their exchange bounds it.
 
-Among 4,000 nodes, the second leader then proposed 1.6 s after the median delta instead of 10.2 s (R, one epoch each). Its proposal took 7.2 s on machines that were short of cores. An epoch with two silent leaders took 45 s, and about 0.4% have two (C).
+Among 4,000 nodes, the second leader then proposed within 2.0 s of the median delta, instead of 10.2 s after it (R). Five of 23 blocks had a hostile first leader. They took 14.7 to 22.9 s beside a median of 14.9 s,
+the longest with a hostile second leader too, and no honest leader lost its view. The second leader's proposal took 2.6 to 5.3 s, against 2.0 s for a first leader's, so it now also opens paths to the broadcast's roots. That last step is not measured.
+An epoch with two silent leaders took 45 s on machines that were short of cores (R), and about 0.4% have two (C).
 
 **Safety.** The rules only end a view earlier, or withhold a vote. No beacon value appears before the parent's lock, and none earlier than before unless the parent is final.
 

@@ -39,6 +39,9 @@ Attackers that divide themselves best among those hold a whole set with a probab
 
 A parent takes an omitted digest to be the one with the most signers from that range. That guess can be wrong after an equivocation, so a failed verification then neither silences the sender nor acknowledges it. Retries keep the digest.
 
+**Real runs do not isolate this gain.** With it, the way up took 1.2 to 1.4 s at 1.25 times the true speed, but still about 2.2 s at three times on machines that were short of cores.
+The earlier figures are from three times the true speed, and the transport changed too.
+
 ## Bytes: not built
 
 Votes, reports and heartbeats are 1.2 kB of the 18 to 19 kB that a node sends in an epoch, and acknowledgements under 0.05 kB (R). All savings are calculated.
@@ -53,5 +56,5 @@ Votes, reports and heartbeats are 1.2 kB of the 18 to 19 kB that a node sends in
 
 ## What remains
 
-1.9 s against the limit of 1.05 s: 0.5 s of propagation and first copies, 0.4 s of further copies, 0.6 s behind parts at the two lowest hops, and 0.4 s between milestones (M, roughly).
+In the model, 1.9 s against the limit of 1.05 s: 0.5 s of propagation and first copies, 0.4 s of further copies, 0.6 s behind parts at the two lowest hops, and 0.4 s between milestones, roughly.
 Each remedy above moves the delay to the exchange or the bytes to the fullest windows.
