@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from loom_mesh.chain import exchange_plan
 from loom_mesh.chain.schedule import ROTATION_EPOCHS, create_schedule
 from loom_mesh.exchange.channel import DELTA_REPAIR_DELAY_HOPS, Channel
 from loom_mesh.exchange.service import Exchange
@@ -95,12 +96,14 @@ def test_rotation_to_two_silent_collectors_needs_no_retry(monkeypatch):
     assert [epoch for epoch in retry_epochs if epoch > ROTATION_EPOCHS] == []
 
 
-@pytest.mark.parametrize("max_fan_in", [2, 4])
-def test_short_delta_precedes_operations_and_has_no_grace_after_two_rounds(max_fan_in):
+@pytest.mark.parametrize(("max_fan_in", "min_group_count", "has_grace"), [(2, 4, False), (2, 5, True), (4, 4, True)])
+def test_short_delta_precedes_operations_and_has_no_grace_in_deep_trees(
+    monkeypatch, max_fan_in, min_group_count, has_grace
+):
     simulation = Simulation(create_small_config(ONE_ROUND | {"max_fan_in": max_fan_in}, node_count=16))
     assert simulation.run_to_epoch(6)
     plan = simulation.monitor.latest_state.assignments[0].era.exchange
-    assert plan.is_latency_bound == (max_fan_in == 2)
+    monkeypatch.setattr(exchange_plan, "MIN_DEEP_TREE_GROUP_COUNT", min_group_count)
     hop_counts = {False: [], True: []}  # By whether the node is a source.
     for host in simulation.hosts:
         channel = host.process.core.exchange._channel
@@ -108,7 +111,7 @@ def test_short_delta_precedes_operations_and_has_no_grace_after_two_rounds(max_f
         assert channel._get_priority(route.key) < Priority.GOSSIP
         seconds = channel.estimate_overdue_seconds(route) - channel.estimate_arrival_seconds(route)
         hop_counts[channel.node_id in route.tree.sources].append(round(seconds / channel.local.timing.hop_seconds, 6))
-    if plan.is_latency_bound:
-        assert (set(hop_counts[False]), set(hop_counts[True])) == ({DELTA_REPAIR_DELAY_HOPS}, {0})
-    else:
+    if has_grace:
         assert min(*hop_counts[False], *hop_counts[True]) > DELTA_REPAIR_DELAY_HOPS
+    else:
+        assert (set(hop_counts[False]), set(hop_counts[True])) == ({DELTA_REPAIR_DELAY_HOPS}, {0})

@@ -14,6 +14,7 @@ MAX_LOAD_FACTOR = 1.5  # A node's scheduled uploads over the mean.
 DELTAS_PER_WINDOW = 2  # The next delta can arrive before the current one is final.
 MERGES_PER_WINDOW = 1.5  # While the pipeline fills.
 MAX_SHORT_PART_BYTES = 2000
+MIN_DEEP_TREE_GROUP_COUNT = 16  # A source of the delta supplies about as many nodes as there are groups.
 NEIGHBOR_BYTES = 220  # Per window: queries, leases and the upkeep of the path.
 
 
@@ -51,8 +52,13 @@ class ExchangePlan(Record, frozen=True, dict=True):
 
     @property
     def is_latency_bound(self) -> bool:
-        """Return whether the delta's time follows the hops of deep trees instead of the bytes of each uplink."""
+        """Return whether the time of a stage follows its hops instead of the bytes of each uplink."""
         return self.topology.round_count > 1 and self.part_bytes[-1] <= MAX_SHORT_PART_BYTES
+
+    @property
+    def has_deep_delta_trees(self) -> bool:
+        """Return whether most nodes get a latency-bound delta over several relays. See journal/delta-latency.md."""
+        return self.is_latency_bound and self.topology.group_count >= MIN_DEEP_TREE_GROUP_COUNT
 
     @property
     def delta_inbound_bytes(self) -> int:
