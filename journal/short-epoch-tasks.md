@@ -80,7 +80,19 @@ The rates are smooth functions of the task size, and were tuned at 3,200 tokens.
 | 12 kB, eras of 192 | 3; 127 | 14.3 s | 666 | 0 | 82% |
 | 10 kB, five groups | 1; 97 | 12.1 s | 765 | 5 | 85% |
 
-Five groups need 7% more tokens, which is all that they add, and one of them stayed below its threshold for 15 epochs. 12 kB would gain about 3% more (calculated), with less margin under the cap. Eras of 192 gain only 3% after attrition (modelled).
+Five groups need 7% more tokens, which is all that they add, and one of them was omitted from 15 blocks in a row. 12 kB would gain about 3% more (calculated), with less margin under the cap. Eras of 192 gain only 3% after attrition (modelled).
+
+The rows precede most other changes of this stage, and each has other draws.
+
+## 512 nodes
+
+| Simulated, from block 14 | Commit; seed; epochs | Groups | Mean epoch | Tokens/s | Fullest window, of the cap |
+|---|---|---|---|---|---|
+| 6 kB | `64392bb3`; 1; 21 | 15 | 12.2 s | 2,428 | 90% |
+| 7 kB, eras of 192 | `64392bb3` without the floor; 1; 21 | 16 | 13.9 s | 2,789 | 84% |
+| **7 kB** | `7285ee07`; 2; 19 | 15 | 11.6 s | 2,593 | 82% |
+
+The seventh kilobyte adds a slice, so no merge gets larger inputs. It gains about 5% per task token (calculated). These runs are too short to show the cap's tail: a real run with 6 kB reached 98%. Release 0.4.0 was not simulated at this size.
 
 ## The benchmarks
 
