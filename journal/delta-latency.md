@@ -35,7 +35,7 @@ so 30% of the nodes need a repair. That is more than a quorum can spare, and a r
 | Parts, queries and offers of the delta, per node | 4.2 kB | 4.8 kB |
 | Real, epochs 12 to 26, one run each. Other changes and faster machines contribute | 12.3 s | 8.8 s |
 
-Half of the gain goes to the sketches' queues, since the delta now overtakes them more often. The second row of the first table needs the first, which makes arrivals predictable.
+The earlier stages lose half of the gain again, which was not traced. The second row of the first table needs the first, which makes arrivals predictable.
 That is probably why earlier repairs alone [had gained nothing](merge-latency.md#what-failed).
 
 Whole simulations of the priority and the cancelled pushes show no clear change in smaller meshes. At 64 nodes, three seeds merged 782, 701 and 688 tokens/s against 790, 724 and 688. At 200 nodes, one merged 1,336 against 1,301.
