@@ -254,7 +254,7 @@ def test_heartbeat_leaves_in_the_next_traffic_window_ahead_of_operations(mesh):
     mesh.deliver_messages(mesh.create_proposal(0, block))
     process.endpoint.send_message = record_heartbeat
     mesh.deliver_messages(mesh.create_certificate(Kind.COMMIT, 0, block))
-    assert set(heartbeats) == {(1, Priority.CONTROL)}
+    assert set(heartbeats) == {(1, Priority.VOTE)}
 
 
 def test_node_with_a_full_disk_votes_only_after_it_has_synced(mesh):
