@@ -84,7 +84,8 @@ def record_history(scenario_path, output_directory, **changes):
 def history(scenario_path):
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(node_image, "RESOURCE_SAMPLE_INTERVAL_EPOCHS", 8)
-        return record_history(scenario_path, scenario_path.parent / "run")
+        # The kill can come a block or two late, and a restart of all nodes costs up to four empty blocks.
+        return record_history(scenario_path, scenario_path.parent / "run", duration_epochs=13)
 
 
 def list_broken_promises(history):
@@ -113,9 +114,9 @@ def append_interrupted_resync(history, stored_epoch, counters):
 def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     report = build_report(history)
     assert list_failures(report) == []
-    assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) > 8
+    assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) > 13
     assert report["validation_losses"][-1] < report["initial_validation_loss"]
-    assert 8 <= report["last_merged_epoch"] < report["finalized_epoch_count"]
+    assert 13 <= report["last_merged_epoch"] < report["finalized_epoch_count"]
     assert report["restart_counts"] == {"intact": 4}
     assert min(resource["median"] for resource in report["resource_samples"]["8"].values()) > 0
     assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
