@@ -33,7 +33,8 @@ OPERATIONS = [(70, True)] * 3 + [(175, True)] + [(70, False)] * 6 + [(100, False
 PART_BYTES = 1000
 GUARANTEED_BYTES = OPERATION_SHARE * 77_000
 RULES = SimpleNamespace(scheme=Mock())
-ASSIGNMENT = SimpleNamespace(era=SimpleNamespace(group_count=64, candidate_count=4000), leader=None)
+ERA = SimpleNamespace(group_count=64, candidate_count=4000)
+ASSIGNMENT = SimpleNamespace(era=ERA, leader=None, get_leader=lambda view: None)
 
 
 class ModelledGossip(OperationGossip):

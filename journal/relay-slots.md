@@ -51,6 +51,10 @@ already could for the other nodes. Those keep their parent in the tree of operat
 A compressed bitmap had one flag per 32 members, which a certificate never needs. Omitting them saves 15 of 620 bytes, or 0.05 s (C). The decoder reads both forms. Frozen readers know only the old one,
 so the extended certificate of an upgraded run has a plain bitmap.
 
+## The second leader
+
+Its proposal climbed the tree, and reached the median node after 2.6 to 5.3 s, against 2.0 s for a first leader's (R). It now opens paths to the roots too, two epochs ahead. The gain was not measured.
+
 ## Not built
 
 | Option | Gain | Reason |

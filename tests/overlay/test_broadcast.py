@@ -196,11 +196,17 @@ def test_edges_change_slowly_under_churn_and_every_node_draws_new_ones(create_me
     assert len({node for node, _ in mesh.list_edges() - first_edges}) > 150
 
 
+def create_assignment(*leaders):
+    """`leaders` are those of the first views."""
+    return SimpleNamespace(leader=leaders[0], get_leader=lambda view: leaders[view % len(leaders)])
+
+
+@pytest.mark.parametrize("view", [0, 1])
 @pytest.mark.parametrize("nodes", [range(100, 180), range(180, 500)])
-def test_template_of_a_scheduled_leader_skips_the_climb_on_declared_paths(create_mesh, nodes):
+def test_template_of_a_scheduled_leader_skips_the_climb_on_declared_paths(create_mesh, nodes, view):
     mesh = create_mesh(100, 80, 320)
     leader = max(nodes, key=mesh.tree.get_arrival_time)
-    mesh.assignments = [SimpleNamespace(leader=leader)]
+    mesh.assignments = [create_assignment(0, leader) if view else create_assignment(leader, 0)]
     mesh.run_epoch(origin=1)
     declared = [effect.current for effect in mesh.network.other_effects[-500:]]
     assert mesh.run_epoch(leader, is_template=True) == 500
@@ -216,7 +222,7 @@ def test_template_of_a_scheduled_leader_skips_the_climb_on_declared_paths(create
 def test_next_leader_receives_the_certificate_from_a_root(create_mesh):
     mesh = create_mesh(100, 80, 320)
     leader = max(range(180, 500), key=mesh.tree.get_arrival_time)
-    mesh.assignments = [SimpleNamespace(leader=0), SimpleNamespace(leader=leader)]
+    mesh.assignments = [create_assignment(0), create_assignment(leader)]
     for _ in range(2):
         mesh.run_epoch(origin=1)
     copies = [(sender, receiver) for sender, receiver, item in mesh.network.sent_messages if type(item) is Certificate]

@@ -48,7 +48,7 @@ from loom_mesh.overlay.timing import PROPAGATION_SECONDS
 DIRECT_VIEW = 2  # From this view on, an origin also sends to the core, and so relies on no climb and no root.
 WIDE_CORE_VIEW = 6  # After so many failed views, the whole core may be silent.
 ORIGIN_EPOCH_COUNT = 8  # For which the origin of a certificate keeps its paths to the roots.
-LEADER_EPOCH_COUNT = 3  # A leader opens its paths this early.
+LEADER_EPOCH_COUNT, SECOND_LEADER_EPOCH_COUNT = 3, 2  # The leaders of views 0 and 1 open their paths this early.
 MAX_CLIMB_COPY_COUNT = 3  # From a node that receives this early, a climb is not worth new paths.
 REQUEST_DELAY_HOPS, RELAY_REQUEST_DELAY_HOPS = 1.5, 0.5
 REQUEST_TIMEOUT_HOPS = 2.5
@@ -146,7 +146,8 @@ class Broadcast:
         leaders = [item.leader for item in local.state.assignments[:LEADER_EPOCH_COUNT]]
         is_deep = self._tree.get_arrival_time(local.node_id) > MAX_CLIMB_COPY_COUNT
         self._shortcuts = ()
-        if is_deep and (local.node_id in leaders or local.node_id in trees.core):
+        second_leaders = [item.get_leader(1) for item in local.state.assignments[:SECOND_LEADER_EPOCH_COUNT]]
+        if is_deep and local.node_id in (*leaders, *second_leaders, *trees.core):
             self._shortcuts = self._list_connectable_roots() or shuffle_nodes(trees.core, local.node_id)[:2]
         # The template of the epoch after the open one waits for this epoch's prepare certificate.
         early_sources = [node for node in self._shortcuts if node in self._tree.roots and local.node_id in leaders[1:2]]
