@@ -31,6 +31,7 @@ from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.wire import compute_wire_bytes
+from loom_mesh.node.message_sender import _get_priority
 from loom_mesh.node.role_bytes import count_role_bytes
 from loom_mesh.node.trainer import MAX_UNCONDITIONAL_BACKLOG
 from loom_mesh.overlay.effects import (
@@ -143,7 +144,7 @@ class ModelledNode:
                 is_part and self.is_throttled(receiver.host.settings.key.transport_key, TrafficAccount.BLOCK_DATA)
             )
             if not is_skipped and (effect.is_charged or self.budget.try_spend(effect.account, byte_count)):
-                self.queue_bytes(byte_count, effect.priority, effect.tag, receiver, message)
+                self.queue_bytes(byte_count, _get_priority(effect), effect.tag, receiver, message)
 
     def relay_broadcast(self, byte_count, child_count, priority=Priority.CONTROL):
         self.received_bytes += byte_count
@@ -151,10 +152,10 @@ class ModelledNode:
             self.queue_bytes(byte_count, priority)
 
     def _send_votes(self):
-        self.queue_bytes(2 * VOTE_BYTES)
+        self.queue_bytes(2 * VOTE_BYTES, Priority.VOTE)
         if self.node_id in self.model.aggregators:
             self.received_bytes += CELL_SIZE * VOTE_BYTES // 2
-            self.queue_bytes(3 * VOTE_BYTES)
+            self.queue_bytes(3 * VOTE_BYTES, Priority.VOTE)
 
     def _try_vote(self):
         exchange = self.exchange.epochs[self.state.epoch + 1]
