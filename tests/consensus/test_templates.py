@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from loom_mesh.consensus.effects import BlockEffect
 from loom_mesh.consensus.hotstuff import Consensus
-from loom_mesh.exchange.epoch_exchange import BodyDue, EpochExchange
+from loom_mesh.exchange.effects import BodyDue
+from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.network.messages import BlockTemplate
 from loom_mesh.overlay.broadcast import get_signed_content
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config

@@ -4,11 +4,15 @@ import math
 
 import pytest
 
+from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.deadlines import USUAL_TRANSFER_SHARE, Deadlines
+from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.exchange.inputs import InputSet
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream
+from loom_mesh.network.chunks import ChunkKey, ChunkStatus
+from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -44,7 +48,7 @@ class FirstMerge:
 
 @pytest.fixture(scope="module")
 def exchange():
-    mesh_settings = TWO_ROUNDS | {"task_seconds": TASK_SECONDS, "max_hostile_fraction": 0}
+    mesh_settings = TWO_ROUNDS | {"task_seconds": TASK_SECONDS, "max_hostile_fraction": 0, "payload_bytes": 2000}
     simulation = Simulation(create_small_config(mesh_settings, node_count=9, training_seconds=TASK_SECONDS))
     assert simulation.run_to_epoch(5)
     return simulation.hosts[0].process.core.exchange
@@ -125,3 +129,55 @@ def test_lost_training_vote_is_repeated_after_the_lock_three_blocks_ahead(monkey
     lock_time = min(time for time, _, name, fields in events if name == "locked" and fields["epoch"] == 8)
     hop_seconds = simulation.hosts[0].process.core.local.timing.hop_seconds
     assert lock_time < retry_times[0] < lock_time + 6 * hop_seconds
+
+
+def test_partial_average_precedes_sketches_and_delta_and_is_repaired_sooner(exchange):
+    channel, latest = exchange._channel, exchange.epochs[max(exchange.epochs)]
+    topology = latest.assignment.era.exchange.topology
+    outputs = 0, topology.list_outputs(topology.group_count)[0], topology.delta_outputs[0]
+    sketch, partial, delta = map(latest._get_route, outputs)
+    priorities = [channel._get_priority(route.key) for route in (sketch, partial, delta)]
+    assert priorities == [Priority.URGENT, Priority.CONTROL, Priority.URGENT]
+    sketch_delay, partial_delay = (
+        channel.estimate_overdue_seconds(route) - channel.estimate_arrival_seconds(route) for route in (sketch, partial)
+    )
+    assert partial_delay < sketch_delay
+
+
+def test_long_partial_average_does_not_delay_control_messages(exchange, monkeypatch):
+    channel, latest = exchange._channel, exchange.epochs[max(exchange.epochs)]
+    topology = latest.assignment.era.exchange.topology
+    route = latest._get_route(topology.list_outputs(topology.group_count)[0])
+    monkeypatch.setitem(channel._routes, route.key.stream, route._replace(max_bytes=10**6))
+    assert channel._get_priority(route.key) == Priority.URGENT
+
+
+def test_merger_without_the_attested_average_announces_it_and_its_child_requests_it_at_once(monkeypatch):
+    mesh_settings = TWO_ROUNDS | {"group_count": 4, "max_fan_in": 2, "payload_bytes": 2000}
+    simulation = Simulation(create_small_config(mesh_settings, node_count=24))
+    assignment = simulation.monitor.latest_state.assignments[0]
+    topology, schedule = assignment.era.exchange.topology, create_schedule(assignment.era, assignment.mergers)
+    (output,) = topology.list_outputs(topology.group_count + 2)  # Another group merges it.
+    child, parent = next(iter(schedule.get_output_tree(output).parents.items()))
+    key, times = ChunkKey(get_output_stream(output), 4), {}
+    start_merge, handle_message, fetch_chunk = EpochExchange._start_merge, Exchange.handle_message, Channel.fetch_chunk
+
+    def record_announcement(exchange, sender, message):
+        if (exchange._channel.node_id, sender, message) == (child, parent, ChunkStatus(key, True)):
+            times.setdefault("announced", simulation.scheduler.now)
+        handle_message(exchange, sender, message)
+
+    def record_request(channel, route, *arguments, **options):
+        if (channel.node_id, route.key) == (child, key):
+            times.setdefault("requested", simulation.scheduler.now)
+        fetch_chunk(channel, route, *arguments, **options)
+
+    def skip_merge(exchange, role):
+        if (exchange._channel.node_id, exchange.assignment.epoch) != (parent, key.index):
+            start_merge(exchange, role)
+
+    monkeypatch.setattr(EpochExchange, "_start_merge", skip_merge)
+    monkeypatch.setattr(Exchange, "handle_message", record_announcement)
+    monkeypatch.setattr(Channel, "fetch_chunk", record_request)
+    assert simulation.run_to_epoch(key.index)
+    assert times["requested"] == pytest.approx(times["announced"], abs=0.05)

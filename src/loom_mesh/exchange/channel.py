@@ -43,6 +43,7 @@ EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred r
 SUBSTITUTE_LOAD_FACTOR = 1.25
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
 DELTA_REPAIR_DELAY_HOPS = 3  # The same, without grace, in the deep trees of a latency-bound exchange.
+PARTIAL_REPAIR_DELAY_HOPS = 2  # For its partial averages, which few nodes request.
 PART_PRIORITIES = Priority.URGENT, Priority.BULK, Priority.PREFETCH  # By the blocks until a part is needed.
 
 
@@ -195,7 +196,8 @@ class Channel:
         stage_count = 1 + plan.topology.round_count
         grace = INPUT_GRACE if stage_count > 2 and self._is_merge_input(stream) else PARENT_GRACE
         grace_seconds = grace * self.local.plan.roofline_epoch_seconds / stage_count * self._has_grace(route)
-        return self.estimate_arrival_seconds(route) + grace_seconds + REPAIR_DELAY_HOPS * self.local.timing.hop_seconds
+        hop_count = PARTIAL_REPAIR_DELAY_HOPS if self.is_expedited(route.key) else REPAIR_DELAY_HOPS
+        return self.estimate_arrival_seconds(route) + grace_seconds + hop_count * self.local.timing.hop_seconds
 
     def estimate_queueing_seconds(self, route: Route) -> float:
         """Return how much longer a working parent may need, because it sends the previous delta first.
@@ -374,14 +376,19 @@ class Channel:
         """The oldest epoch goes first. A merge's result also precedes the sketches of the next epoch.
 
         Two kinds of inputs precede all of them: partial averages, which are few, and those that few nodes produce.
-        So does a short part of a merged delta, which would wait behind operations at each of its relays.
+        So does a short part of a merged delta, which would wait behind operations at each of its relays. In a
+        latency-bound exchange, so do the sketches, since a merge waits for the last of them.
         """
+        if is_attestation_stream(key.stream) or self.is_expedited(key):
+            return Priority.CONTROL
+        if self.local.state.assignments[0].era.exchange.is_latency_bound and self._is_short(key):
+            return Priority.URGENT
         route, lead = self._routes.get(key.stream), max(0, key.index - self.local.state.epoch)
         is_merged = is_merged_stream(key.stream, self.local.state)
         is_scarce = route is not None and len(route.tree.producers) < BACKUP_COUNT
         is_urgent = (is_merged or is_scarce) if self._is_merge_input(key.stream) else is_merged and self._is_short(key)
         lead = 0 if is_urgent else lead - (lead > 1 and is_merged)
-        return Priority.CONTROL if is_attestation_stream(key.stream) else PART_PRIORITIES[min(lead, 2)]
+        return PART_PRIORITIES[min(lead, 2)]
 
     def _get_request_priority(self, key: ChunkKey) -> Priority:
         """A repair is late already, and one of a short part delays the pushes by little."""
@@ -389,6 +396,11 @@ class Channel:
 
     def _is_short(self, key: ChunkKey) -> bool:
         return (route := self._routes.get(key.stream)) is not None and route.max_bytes <= MIN_QUEUE_BYTES
+
+    def is_expedited(self, key: ChunkKey) -> bool:
+        """Return whether `key` is a short partial average. It travels while the previous delta fills the uplinks."""
+        is_partial = is_output_stream(key.stream) and self.is_partial_average(key.stream)
+        return is_partial and self.local.state.assignments[0].era.exchange.is_latency_bound and self._is_short(key)
 
     def is_partial_average(self, stream: int) -> bool:
         """A node sends at most two of these, and a whole slice waits for them, so they are never deferred."""

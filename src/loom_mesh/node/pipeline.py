@@ -7,7 +7,7 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import BlockContent
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.consensus.effects import BlockLocked, FetchBlock, SubmitOperation, ViewEntered, WriteVoteLog
-from loom_mesh.exchange.epoch_exchange import BodyDue, DeltaProgress, MergeStarted, TaskAttested
+from loom_mesh.exchange.effects import BodyDue, DeltaProgress, MergeStarted, TaskAttested
 from loom_mesh.membership.leaver import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit

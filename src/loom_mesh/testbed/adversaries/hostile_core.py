@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from loom_mesh.chain.records import Body, Commitment, Equivocation, FalseResult
-from loom_mesh.exchange.epoch_exchange import BodyDue
+from loom_mesh.exchange.effects import BodyDue
 from loom_mesh.learning.epoch_settings import EpochSettings
 from loom_mesh.learning.interface import Checkpoint, Residual, Task, Update, WeightedSlice
 from loom_mesh.network.interface import Peer, Priority
