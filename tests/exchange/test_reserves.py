@@ -64,21 +64,25 @@ def test_reserves_take_over_from_members_that_sign_no_merge(simulation, monkeypa
     assert simulation.monitor.chain[4].state.recent[-1].assignment.mergers == (0, 1)
 
 
-def test_merger_that_has_caught_up_leases_the_inputs_of_one_epoch(simulation):
+def test_merger_that_has_caught_up_leases_the_inputs_of_one_epoch(simulation, monkeypatch):
+    """A catch-up can take several steps. Each opens up to three epochs, and the node merges only in the last."""
     usual, _ = split_members(simulation)
     assert simulation.run_to_epoch(4)
-    chain, host = simulation.monitor.chain, simulation.hosts[usual[0]]
+    chain, open_epochs, steps = simulation.monitor.chain, Exchange.open_epochs, []
+
+    def record_step(exchange):
+        known_epochs = set(exchange.epochs)
+        open_epochs(exchange)
+        if known_epochs and exchange._channel.node_id == usual[0]:
+            steps.append([item.is_merging for epoch, item in exchange.epochs.items() if epoch not in known_epochs])
+
+    monkeypatch.setattr(Exchange, "open_epochs", record_step)
     simulation.faults.schedule_fault(
         Fault(simulation.scheduler.now, "crash", (usual[0],), chain[4].time - chain[1].time)
     )
-    assert simulation.run_to_epoch(6)
-
-    def list_open_exchanges():
-        epochs = host.process.core.exchange.epochs if host.process else {}
-        return [item for epoch, item in epochs.items() if epoch > host.process.core.tip.state.epoch > 6]
-
-    assert simulation.run_until(list_open_exchanges)
-    assert [exchange.is_merging for exchange in list_open_exchanges()] == [False, False, True]
+    assert simulation.run_to_epoch(9)
+    assert [False, False, True] in steps
+    assert all(step == [False] * (len(step) - 1) + [True] for step in steps if step)
     assert count_slices(simulation, epoch := simulation.monitor.latest_state.epoch + 5) == 2
     assert usual[0] in list_mergers(simulation, epoch)
 
