@@ -173,11 +173,13 @@ def test_auditor_fetches_the_bases_that_precede_its_registration(monkeypatch, sn
     newcomer.archive.layout.snapshot_bytes = snapshot_bytes
 
     def list_approved_cases():
-        return [case for case in simulation.monitor.latest_state.audits.pending if case.valid_count]
+        """The newcomer can also be drawn for later cases, which need no download and may be approved first."""
+        pending = simulation.monitor.latest_state.audits.pending
+        return [case for case in pending if case.valid_count and case.first_epoch < newcomer.ledger.first_epoch]
 
     assert simulation.run_until(lambda: list_approved_cases() or simulation.monitor.latest_state.epoch > 150, 3000)
     (case,) = list_approved_cases()
-    assert case.verdict_authors == (4,) and case.first_epoch < newcomer.ledger.first_epoch
+    assert case.verdict_authors == (4,)
 
 
 def test_copier_earns_nothing():
