@@ -117,6 +117,8 @@ def test_partition_and_kill_of_all_nodes_cost_only_time(history):
     assert report["finalized_epoch_count"] == len(report["checkpoint_hashes"]) == len(report["validation_losses"]) > 13
     assert report["validation_losses"][-1] < report["initial_validation_loss"]
     assert 13 <= report["last_merged_epoch"] < report["finalized_epoch_count"]
+    has_delta = [bool(entry.manifest) for entry in build_chain(history).entries[:13]]
+    assert all(any(has_delta[index : index + 5]) for index in range(13)), has_delta
     assert report["restart_counts"] == {"intact": 4}
     assert min(resource["median"] for resource in report["resource_samples"]["8"].values()) > 0
     assert report["replayed_update_count"] > 0 and report["mean_sent_bytes_per_epoch"] > 0
