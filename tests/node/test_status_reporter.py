@@ -130,10 +130,13 @@ def test_paused_node_still_lists_its_missed_epochs_much_later():
     core, resume_epoch = simulation.hosts[0].process.core, simulation.monitor.latest_state.epoch
     pause_epoch = core.tip.state.epoch
     assert simulation.run_to_epoch(resume_epoch + 40)
+    assert simulation.run_until(lambda: core.tip.state.epoch == simulation.monitor.latest_state.epoch)
     status = core.get_status()
     assert min(status.credit_refusals) > pause_epoch - 5 and resume_epoch - 5 in status.credit_refusals
     credited, unknown = list_credited_epochs(simulation, 0), set(status.unknown_credit_epochs)
-    missed = list_credited_epochs(simulation, 1) - credited
+    # A node lists no epoch before its credit is due, even if the first receipt has omitted it.
+    due_epoch = core.tip.state.epoch - simulation.genesis.config.mesh.pipeline_depth - 2
+    missed = {epoch for epoch in list_credited_epochs(simulation, 1) - credited if epoch <= due_epoch}
     pending = {epoch for epoch in missed if get_credit_status(core.tip.state, epoch, 0) == "pending"}
     assert set(status.credit_refusals) == missed - pending - unknown
     assert all(abs(epoch - pause_epoch) <= 5 for epoch in unknown)
