@@ -346,6 +346,21 @@ def test_only_the_first_report_and_the_retries_of_an_aggregator_carry_the_digest
     assert all(bool(item.digest) == item.needs_acknowledgement for item in later)
 
 
+def test_report_after_a_refused_one_carries_the_digest(create_mesh, monkeypatch):
+    def refuse_first_report(sender, effect):
+        if sender == cell.aggregators[0] and effect.message.level:
+            digests.append(effect.message.digest)
+            if len(digests) == 1:
+                effect.on_refused(mesh.roots[0])
+        send_message(sender, effect)
+
+    mesh = create_mesh(128)
+    cell, digests, send_message = mesh.vote_tree.levels[1][-1], [], mesh.network._send_message
+    monkeypatch.setattr(mesh.network, "_send_message", refuse_first_report)
+    mesh.cast_votes(cell.voters, 2, spread_seconds=1)
+    assert digests[:3] == [bytes(32), bytes(32), b""]
+
+
 def deliver_report(mesh, cell, digest, signer_count, signature=VALID_SIGNATURE):
     mask = build_mask(mesh.vote_tree.indices[node] - cell.span.start for node in cell.voters[:signer_count])
     report = Contribution(TOPIC, digest, 1, cell.index, Aggregate(encode_mask(mask), signature))

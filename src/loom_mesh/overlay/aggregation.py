@@ -362,8 +362,13 @@ class Aggregation:
             priority = Priority.LIVENESS
         if contribution.needs_acknowledgement and not contribution.level:
             self.asked_nodes.update(aggregators)
+
+        def handle_refusal(aggregator: int) -> None:
+            self._sent_digests.pop(aggregator, None)
+            on_refused(aggregator)
+
         message = self._omit_known_digest(contribution, aggregators)
-        self._outbox.send_message(aggregators, message, TrafficAccount.CONSENSUS, priority, on_refused=on_refused)
+        self._outbox.send_message(aggregators, message, TrafficAccount.CONSENSUS, priority, on_refused=handle_refusal)
         if node_id is not None and node_id in aggregators:
             self.handle_contribution(node_id, contribution)
 
