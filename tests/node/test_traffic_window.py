@@ -93,6 +93,17 @@ def test_full_window_accepts_the_votes_of_a_quorum_before_it_funds_downloads_aga
     assert node.budget.try_spend(TrafficAccount.RESYNC, 5000)
 
 
+def test_full_window_refuses_votes_until_the_rounds_stop_ending_without_it():
+    node = Node()
+    node.counters.sent_bytes = LIMIT_BYTES
+    for _ in range(2):
+        node.window.record_round()
+        node.advance_time(48, has_quorum=True)
+        assert not node.budget.try_spend(TrafficAccount.DECISION, 1000)
+    node.advance_time(18, has_quorum=True)
+    assert node.budget.try_spend(TrafficAccount.DECISION, 1000)
+
+
 def test_full_window_of_a_large_mesh_waits_for_the_default_block_of_the_others():
     node = Node()
     node.counters.sent_bytes = LIMIT_BYTES

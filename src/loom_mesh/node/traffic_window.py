@@ -7,6 +7,7 @@ from loom_mesh.network.interface import Clock
 from loom_mesh.overlay.progress import Progress, ProgressMonitor
 
 QUORUM_WAIT_PERIODS = 4
+ROUND_WAIT_PERIODS = 1.5  # From a timeout certificate. See journal/bugs/full-aggregator-accepted-votes.md.
 STALL_PERIODS = 1.8  # Beyond a usual epoch. By then, so many aggregators are full that no certificate forms.
 
 
@@ -18,6 +19,7 @@ class TrafficWindow:
         self._clock, self._budget, self._progress, self._period_seconds = clock, budget, progress, period_seconds
         budget.epoch, self._upkeep_time, self._quorum_time = epoch, -math.inf, -math.inf
         self._start_time, self._wait_time, self._missed_epoch_count = clock.time(), math.inf, 0
+        self._round_time = -math.inf  # Of the window's latest timeout certificate.
 
     def start_window(self, epoch: int) -> None:
         """The mesh has just finalized `epoch`."""
@@ -25,7 +27,12 @@ class TrafficWindow:
             is_recovering = self._budget.follows_stall and self._budget.is_overdue
             self._budget.follows_stall = is_recovering or self._is_stalled()
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
+            self._round_time = -math.inf
             self._budget.start_window(epoch)
+
+    def record_round(self) -> None:
+        """Some aggregator has just collected a quorum, so the next round may not need this node either."""
+        self._round_time = self._clock.time()
 
     def update_overdue(self) -> None:
         """Each window starts on time, even if the tip has not advanced yet."""
@@ -70,5 +77,5 @@ class TrafficWindow:
         if now >= self._wait_time + period_seconds * (QUORUM_WAIT_PERIODS if has_quorum else 1):
             self._wait_time = now if is_paused else math.inf
             budget.renew_window()
-        elif now >= self._wait_time + period_seconds:
+        elif now >= max(self._wait_time + period_seconds, self._round_time + ROUND_WAIT_PERIODS * self._period_seconds):
             budget.accept_all_votes()
