@@ -2,9 +2,12 @@
 
 import pytest
 
+from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.network.messages import Acknowledgement
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, SimulationConfig
+from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
 NODE_COUNT, FAULT_EPOCH, LAST_EPOCH = 16, 6, 9
@@ -44,3 +47,18 @@ def test_epochs_take_under_a_minute_although_the_only_honest_public_node_is_slow
     reason = "every certificate needs the slowest voter, whose views differ from those of the others"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert seconds < MAX_EPOCH_SECONDS
+
+
+def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch):
+    """The latest one may withhold the lock."""
+    simulation, receivers = Simulation(create_small_config(node_count=16)), []
+    assert simulation.run_to_epoch(2)
+    consensus = simulation.hosts[0].process.core.services.consensus
+    topic = Topic(Kind.PREPARE, consensus.instance.log.epoch)
+    for sender in (3, 7, 7):
+        consensus.handle_message(sender, Acknowledgement(topic, 0, 0, 1))
+    monkeypatch.setattr(consensus, "_select_status_receivers", lambda *_: [])
+    monkeypatch.setattr(consensus, "_request_missing_messages", receivers.append)
+    for _ in range(3):
+        consensus._send_status(0)
+    assert receivers == [[7], [3], [7]]
