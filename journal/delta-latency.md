@@ -39,7 +39,8 @@ The earlier stages lose half of the gain again, which was not traced. The second
 That is probably why earlier repairs alone [had gained nothing](merge-latency.md#what-failed).
 
 Whole simulations of the priority and the cancelled pushes show no clear change in smaller meshes. At 64 nodes, three seeds merged 782, 701 and 688 tokens/s against 790, 724 and 688. At 200 nodes, one merged 1,336 against 1,301.
-The other rules need two rounds, short parts and 16 groups. Among 16 nodes in two rounds, they lengthened the epochs of six seeds from 5.04 to 5.13 s. Parts of the 1.3B model are never short.
+The other rules need two rounds, short parts and 16 groups. Among 16 nodes in two rounds, they lengthened the epochs of six seeds from 5.04 to 5.13 s. There, sketches that preceded operations
+also delayed the mean receipt from 3.0 to 3.5 blocks (four seeds), so they need 16 groups too. Parts of the 1.3B model are never short.
 
 ## What failed
 

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from loom_mesh.chain import exchange_plan
 from loom_mesh.chain.schedule import create_schedule
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.deadlines import USUAL_TRANSFER_SHARE, Deadlines
@@ -131,7 +132,8 @@ def test_lost_training_vote_is_repeated_after_the_lock_three_blocks_ahead(monkey
     assert lock_time < retry_times[0] < lock_time + 6 * hop_seconds
 
 
-def test_partial_average_precedes_sketches_and_delta_and_is_repaired_sooner(exchange):
+def test_partial_average_precedes_sketches_and_delta_and_is_repaired_sooner(exchange, monkeypatch):
+    monkeypatch.setattr(exchange_plan, "MIN_DEEP_TREE_GROUP_COUNT", 0)
     channel, latest = exchange._channel, exchange.epochs[max(exchange.epochs)]
     topology = latest.assignment.era.exchange.topology
     outputs = 0, topology.list_outputs(topology.group_count)[0], topology.delta_outputs[0]
@@ -145,6 +147,7 @@ def test_partial_average_precedes_sketches_and_delta_and_is_repaired_sooner(exch
 
 
 def test_long_partial_average_does_not_delay_control_messages(exchange, monkeypatch):
+    monkeypatch.setattr(exchange_plan, "MIN_DEEP_TREE_GROUP_COUNT", 0)
     channel, latest = exchange._channel, exchange.epochs[max(exchange.epochs)]
     topology = latest.assignment.era.exchange.topology
     route = latest._get_route(topology.list_outputs(topology.group_count)[0])
@@ -153,6 +156,7 @@ def test_long_partial_average_does_not_delay_control_messages(exchange, monkeypa
 
 
 def test_merger_without_the_attested_average_announces_it_and_its_child_requests_it_at_once(monkeypatch):
+    monkeypatch.setattr(exchange_plan, "MIN_DEEP_TREE_GROUP_COUNT", 0)
     mesh_settings = TWO_ROUNDS | {"group_count": 4, "max_fan_in": 2, "payload_bytes": 2000}
     simulation = Simulation(create_small_config(mesh_settings, node_count=24))
     assignment = simulation.monitor.latest_state.assignments[0]

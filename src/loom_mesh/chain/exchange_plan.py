@@ -52,13 +52,12 @@ class ExchangePlan(Record, frozen=True, dict=True):
 
     @property
     def is_latency_bound(self) -> bool:
-        """Return whether the time of a stage follows its hops instead of the bytes of each uplink."""
-        return self.topology.round_count > 1 and self.part_bytes[-1] <= MAX_SHORT_PART_BYTES
+        """Return whether the time of a stage follows the hops of deep trees instead of the bytes of each uplink.
 
-    @property
-    def has_deep_delta_trees(self) -> bool:
-        """Return whether most nodes get a latency-bound delta over several relays. See journal/delta-latency.md."""
-        return self.is_latency_bound and self.topology.group_count >= MIN_DEEP_TREE_GROUP_COUNT
+        With few groups, parts fill the uplinks and would starve the operations. See journal/delta-latency.md.
+        """
+        is_deep = self.topology.round_count > 1 and self.topology.group_count >= MIN_DEEP_TREE_GROUP_COUNT
+        return is_deep and self.part_bytes[-1] <= MAX_SHORT_PART_BYTES
 
     @property
     def delta_inbound_bytes(self) -> int:

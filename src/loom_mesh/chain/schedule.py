@@ -172,7 +172,7 @@ class TrafficSchedule:
                 receivers = [self._order_mergers(self.get_group(topology.get_consumer(item))) for item in outputs]
             stage = topology.get_stage(role)
             max_counts = self._map_max_children(stage, self._nodes if is_delta else set(itertools.chain(*sources)))
-            shares_uplinks = is_delta and stage and not self._plan.has_deep_delta_trees  # With the sketches.
+            shares_uplinks = is_delta and stage and not self._plan.is_latency_bound  # With the sketches.
             durations = self._delta_durations if shares_uplinks else self._durations
             trees = build_trees(sources, receivers, self._links, durations, max_counts, is_delta)
             for item, tree in zip(outputs, trees, strict=True):

@@ -42,7 +42,7 @@ OVERDUE_EPOCH_FACTOR = 1.5  # Healthy epochs alternate between short and long on
 EARLY_UPLOAD_FACTOR = 1.25  # Above 1, so that pushes which were once deferred return to the earlier window.
 SUBSTITUTE_LOAD_FACTOR = 1.25
 REPAIR_DELAY_HOPS = 4  # After the scheduled arrival of a chunk.
-DELTA_REPAIR_DELAY_HOPS = 3  # The same, without grace, in the deep trees of a latency-bound exchange.
+DELTA_REPAIR_DELAY_HOPS = 3  # The same, without grace, for the delta of a latency-bound exchange.
 PARTIAL_REPAIR_DELAY_HOPS = 2  # For its partial averages, which few nodes request.
 PART_PRIORITIES = Priority.URGENT, Priority.BULK, Priority.PREFETCH  # By the blocks until a part is needed.
 
@@ -190,7 +190,7 @@ class Channel:
 
     def estimate_overdue_seconds(self, route: Route) -> float:
         plan, stream = self.local.state.assignments[0].era.exchange, route.key.stream
-        if plan.has_deep_delta_trees and not self._is_merge_input(stream):
+        if plan.is_latency_bound and not self._is_merge_input(stream):
             hop_count = DELTA_REPAIR_DELAY_HOPS * (self.node_id not in route.tree.sources)
             return self.estimate_arrival_seconds(route) + hop_count * self.local.timing.hop_seconds
         stage_count = 1 + plan.topology.round_count
