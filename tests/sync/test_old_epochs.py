@@ -18,6 +18,8 @@ from loom_mesh.storage import layout
 from loom_mesh.sync.history import replicas
 from loom_mesh.sync.history import scan as history_scan
 from loom_mesh.sync.history import server as history_server
+from loom_mesh.sync.history.inventory import EpochSet
+from loom_mesh.sync.history.repair import History
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from tests.sync.test_long_chain import has_delta, list_event_epochs, start_mesh, wait_for_registration
@@ -51,6 +53,19 @@ def replace_founders(simulation):
     return simulation.hosts[len(founders) :]
 
 
+def omit_from_handovers(monkeypatch, simulation, host_index, epochs):
+    """A leaver also asks other nodes than the replicas, so timing would decide whether any host lacks `epochs`."""
+    request_handover = History.request_handover
+
+    def request_others(history, leaver, missing):
+        hosts = simulation.hosts[host_index : host_index + 1]
+        if any(host.process.core.services.sync.history is history for host in hosts):
+            missing -= EpochSet.from_range(epochs)
+        request_handover(history, leaver, missing)
+
+    monkeypatch.setattr(History, "request_handover", request_others)
+
+
 def count_min_entry_holders(hosts):
     return min(sum(f"entry/{epoch}" in host.disk.records for host in hosts) for epoch in OLD_EPOCHS)
 
@@ -81,6 +96,8 @@ def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(m
     simulation, lost_epochs = start_mesh(OLD_EPOCHS[-1] + 8), (3, 20, OLD_EPOCHS[-1])
     chain = simulation.monitor.chain
     script_replicas(monkeypatch, simulation, replica_count, 4)
+    if replica_count < 4:
+        omit_from_handovers(monkeypatch, simulation, 6, range(17, 33))  # The segment of which it is no replica.
     hosts = replace_founders(simulation)
     assert count_min_entry_holders(hosts) > (len(hosts) - 1) // 3
     assert simulation.run_until(lambda: count_min_entry_holders(hosts) >= replica_count)
