@@ -60,4 +60,7 @@ The last two save 1% of a node's bytes, and delay joins as much as the reverted 
 
 Operations still cost 1.4 to 1.5 bodies (G), and the relays still have three children. Slow nodes now relay last, which lowered the 90th percentile of copies per uplink rate from 3.7 to 3.1 (calculated; [slots](relay-slots.md)).
 
+A relay gives short urgent operations a higher priority only until it has uploaded one body of any operations in an epoch. Among 16 simulated nodes, an attendance then waited 4 s behind receipts,
+and missed the block after a failed view (1 of 24 seeds). The next block counted the misses. An allowance of their own would avoid that, and was not tried.
+
 Every larger saving needs time, and registrations have none: their validity counts blocks, while their way takes seconds. Shorter epochs use up that margin even without any deferral.

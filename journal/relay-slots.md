@@ -44,7 +44,8 @@ With 5% of the relays dropping, one seed showed no gain. In blocks without tasks
 Those runs had 1.25 and 3 times the true speed, and other changes too. A run with starved machines showed no gain.
 
 **Cost.** Three times as many edges move, which is about 20 bytes per node and epoch (C). Public attackers that declare the fastest uplinks can become the parents of all symmetric NATs in this tree, as punchable ones
-already could for the other nodes. Those keep their parent in the tree of operations, whose slots ignore rates above the plan, and their backup. That attack was not run.
+already could for the other nodes. Those keep their parent in the tree of operations, whose slots ignore rates above the plan, and their backup. With 10% such nodes, all silent, 70% held a certificate after 2.72 s instead of 3.03, and 99% after 4.54 instead of 5.30 (M, one seed, after three epochs).
+Attackers that relay late instead of never were not run.
 
 ## Bitmaps
 
