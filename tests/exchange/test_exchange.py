@@ -63,10 +63,6 @@ def test_default_plan_absorbs_a_fifth_of_slow_nodes(epoch_count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("epoch_count", "seed", "is_open"), [(10, 1, True), (30, 2, False), (10, 2, False)])
-def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(request, epoch_count, seed, is_open):
-    ratio = measure_slow_node_ratio(epoch_count, seed)
-    if is_open:
-        reason = "slow nodes lengthen the median epoch by over 15%; see journal/bugs/slow-node-test.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert ratio < 1.15
+@pytest.mark.parametrize(("epoch_count", "seed"), [(10, 1), (30, 2), (10, 2)])
+def test_default_plan_absorbs_a_fifth_of_slow_nodes_on_another_seed(epoch_count, seed):
+    assert measure_slow_node_ratio(epoch_count, seed) < 1.15
