@@ -4,13 +4,17 @@ import itertools
 import math
 import statistics
 from collections import defaultdict
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
+from loom_mesh.chain.planner import create_plan
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
+from loom_mesh.cli.cluster import read_scenario
+from loom_mesh.exchange import service
 from loom_mesh.exchange.attestation import RoleVoter
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.inputs import InputSet
@@ -19,11 +23,13 @@ from loom_mesh.exchange.streams import get_output_stream, is_output_stream
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.chunks import Chunk, ChunkKey
 from loom_mesh.network.messages import ResultVote
+from loom_mesh.testbed.hosts import create_run_config
 from loom_mesh.testbed.simulator.endpoint import ObservedEndpoint, classify_payload
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation, run_simulation
 
 TASK_SECONDS = 6
+SYNTHETIC_DATA = 'data={source="synthetic",location=""}'
 DIRECT = {
     "group_count": 4,
     "max_direct_group_count": 4,
@@ -98,7 +104,23 @@ def test_late_sketch_that_only_one_member_sends_fails_no_view(monkeypatch, seed)
     assert [simulation.monitor.chain[epoch].entry.certificate.topic.index for epoch in delays] == [0] * len(delays)
 
 
-def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock():
+@pytest.mark.parametrize(
+    ("name", "is_short"),
+    [("restart-240", True), ("benchmark-4000", False), ("benchmark-512", False)],
+)
+def test_only_a_heavy_exchange_of_two_rounds_lacks_the_reserve_for_early_sketches(name, is_short):
+    scenario = read_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml", [SYNTHETIC_DATA])
+    plan = create_plan(create_run_config(scenario), scenario.node_count)
+    assert service.is_view_reserve_short(plan, plan.exchange, scenario.node_count) == is_short
+    assert not service.is_view_reserve_short(plan, plan.exchange, service.MIN_LARGE_MESH_NODE_COUNT - 1)
+
+
+@pytest.mark.parametrize("is_reserve_short", [False, True])
+def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after_its_lock(
+    monkeypatch, is_reserve_short
+):
+    """With a short reserve for failed views, all sketches three blocks ahead wait for the lock."""
+    monkeypatch.setattr(service, "is_view_reserve_short", lambda *_: is_reserve_short)
     simulation = run_simulation(create_small_config(ONE_ROUND | {"group_count": 4}, node_count=16, epoch_count=14))
     times = defaultdict(dict)
     for time, host_index, name, fields in simulation.monitor.records.events:
@@ -111,7 +133,7 @@ def test_sketches_leave_early_but_those_of_a_second_epoch_in_a_window_only_after
         if times["released", epoch - 1][index] >= window_start_time:
             assert times["locked", epoch - 2].get(index, 0) <= release_time
         is_early.append(release_time < times["locked", epoch - 2].get(index, 0))
-    assert statistics.fmean(is_early) > 0.5
+    assert not any(is_early) if is_reserve_short else statistics.fmean(is_early) > 0.5
 
 
 def test_partial_averages_leave_three_blocks_ahead_only_after_the_lock(monkeypatch):
