@@ -3,6 +3,8 @@
 *Real* figures are from runs of 4,000 processes. *Alone* means simulated with `benchmarks/exchange_latency.py`: 1,125 nodes in 18 groups, forced into two rounds with the nine inputs,
 four slices and part sizes of 4,000 nodes. Vote phases took 6.5 or 7 s, tasks 17 to 20 s, and 6 to 10% of the nodes had crashed. Each figure is one run of six to eight epochs, and repeats differ by about 0.7 s.
 
+[sketch-release.md](sketch-release.md) and [late-groups.md](late-groups.md) continue this entry.
+
 ## Problem
 
 [A real epoch](where-the-time-goes.md) took 24.5 s, and 52 s passed from the median sketch's attestation to the delta. Call that time `X`. A task starts three epochs before its block's vote, so `3 E = T + X`.

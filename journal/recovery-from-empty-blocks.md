@@ -92,6 +92,8 @@ P5 broke in block 8, at four public nodes that logged up to 110% of the cap. The
 
 ## Sketches three blocks ahead wait for the lock
 
+[sketch-release.md](sketch-release.md) has since limited this wait to heavy exchanges of two rounds.
+
 When view 0 failed among 300 simulated nodes, the fullest windows already held nearly all of their later parts, so deferring them then came too late. Those sketches now leave only once view 0 has locked the next block.
 
 | `benchmarks/exchange_latency.py`: 1,300 nodes in 24 groups, two rounds, epochs 17 to 24, one run each | Mean epoch | Tokens/s |
