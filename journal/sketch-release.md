@@ -37,7 +37,7 @@ The mesh of 240 is `restart-240.toml` without its fault, in two rounds. That of 
 | 240, 5.6 kB, seed 33 | Two; two | | | 75; 78 |
 | The same, seed 36 | Two; three | | 75; 74 | 78; 76 |
 
-The 91 kB are from a slightly earlier commit, with the first option below. Without that option, an earlier one still had 90 kB and 11 overruns.
+The cell with 91 kB is from a slightly earlier commit, with the first option below. Without that option, an earlier one still had 90 kB and 11 overruns.
 
 **So the wait remains for two rounds whose parts take over 0.21 of a mean node's cap,** from 128 nodes on and if the reserve for failed views is clipped. The mesh that overran has 0.235, the one with 5.6 kB 0.178,
 and the benchmark of 4,000 has 0.198. The limit is empirical, and lies between the benchmark and the only failure. Below it, the fullest failed windows are still 2 to 3 kB fuller than with the wait.
