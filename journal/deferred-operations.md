@@ -64,3 +64,4 @@ A relay gives short urgent operations a higher priority only until it has upload
 and missed the block after a failed view (1 of 24 seeds). The next block counted the misses. An allowance of their own would avoid that, and was not tried.
 
 Every larger saving needs time, and registrations have none: their validity counts blocks, while their way takes seconds. Shorter epochs use up that margin even without any deferral.
+From block 40 on, joins took 6.8 blocks of 14.5 s instead of 5.9 of 21 s, and 20 of 205 landed in the ninth block, too late, instead of 9 of 236 (R, `692e4bc9` against `64392bb3`). Their authors repeat them.
