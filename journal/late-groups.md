@@ -17,7 +17,7 @@ A merge needs all inputs at three quarters of its members, which is the 97th per
 
 ## Decisions
 
-All apply only to two rounds, except the last of the first row.
+All apply only to two rounds, except the last of the first row. The second row also needs short parts and 16 groups, since it delayed receipts among 16 nodes.
 
 | Change | `X` before; after (alone) | Epoch | Groups merged, of 36 |
 |---|---|---|---|
