@@ -20,6 +20,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Baselines](baselines.md) †
 - [The baseline commit](baseline.md) †
 - [Independent checks of the fixes for protocol 4](checks-of-protocol-4.md)
+- [Tasks for short epochs, and the settings of the benchmarks](short-epoch-tasks.md)
 
 ## Learning
 
@@ -77,6 +78,9 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Recovery after outages, and traffic during them](recovery-after-outages.md) †
 - [What an audit alarm means](audit-alarms.md)
 - [Every wait of consensus ends](bounded-waits.md)
+- [Shorter joins, receipts and proofs](operation-bytes.md)
+- [A silent or equivocating first leader](overdue-templates.md)
+- [What each hop of a vote waits for](vote-hops.md)
 
 ## Exchange and traffic
 
@@ -108,6 +112,11 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [One copy of each certificate, with half the bitmap](push-tree-and-dense-ranges.md) †
 - [Recovery from empty blocks and slow epochs](recovery-from-empty-blocks.md)
 - [Fewer retries, and offers instead of copies](sending-within-the-cap.md)
+- [Operations behind the parts: built and reverted](deferred-operations.md)
+- [The last step of the delta](delta-latency.md)
+- [Late groups, and the tails of the merges](late-groups.md)
+- [Slots in the tree of the certificates](relay-slots.md)
+- [Sketches leave before the lock](sketch-release.md)
 
 ## Transport
 
@@ -121,6 +130,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Fragments that are delayed, not lost](delayed-fragments.md) †
 - [Fewer control bytes in a healthy epoch](short-datagram-tags.md) †
 - [Every wait of the transport and the catch-up](transport-waits.md)
+- [The transport's own bytes](transport-bytes.md)
+- [What a vote waits for on its uplink](uplink-waits.md)
 
 ## Storage and catch-up
 

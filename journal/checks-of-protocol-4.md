@@ -39,10 +39,7 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 
 ## Leads
 
-- **Shown twice on real processes, also in 0.4.0, and without a test:** in a healthy mesh of 40 nodes that `daily_traffic_bytes` paces, 13 or 14 members at the tip report `is_caught_up = false`,
-  and answer 503 for `latest`. A node that signs no certificate polls only when its base expires, after up to 16 epochs. `is_tip_current` accepts an observation for four, and witnesses are polled only below 40 nodes.
-  Those nodes hardly vote, because their delta comes after the lock. Probably a late `delta_time` never recovers, since it advances by the mesh's own pace.
-- A banned node stays in `syncing` in a successor. `loom doctor` refuses a deleted invitation file, and `--run-id` does not open a discarded successor. The upgrade steps omit a sign-up pool.
+- `loom doctor` refuses a deleted invitation file, and `--run-id` does not open a discarded successor. The upgrade steps omit a sign-up pool.
 - One mixed-family campaign seed had six empty blocks in a row. The chain registers a newcomer that reaches no public node, and an invitation from a directory names one address per node.
 - `IgnoreSender` is permanent. No honest trigger is known.
 - A leaver stops following upgrades, and `--hours` has no limit in a paused mesh.
@@ -52,5 +49,4 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 - `loom migrate` without `--members` pins the discovered addresses of public volunteers. It refuses a member that has stored empty blocks and then missed two migrations.
 - `loom replay URL` of an earlier release is bound to its trusted checkpoint only if the server answers two requests alike.
 - The status can quote a local path after an error of a staged release. A request for a part can race with its pruning.
-- A genesis does not store the speed of a fixed task size, so `loom plan genesis.json` assumes the model's.
 - With a one-way delay of 2.5 s, twelve blocks in a row were empty, as in release 0.4.0.

@@ -13,6 +13,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A lost store loses unproved credit | `membership/test_late_credit.py` | [Failed once](bugs/lost-store-loses-credit.md); depositing proofs with a neighbor is left |
 | An omitted task whose period gets no receipt has no proof | `chain/test_result_proofs.py` | [Is partial](bugs/omitted-task-lacks-proof.md) |
 | Withheld inputs of a group that leaves cause only a notice | `chain/test_audit_alarms.py` | [Was not tried](audit-alarms.md): fetch them from the producing groups |
+| A genesis stores no `node_tokens_per_second` | `cli/test_plan_estimates.py` | [Needs a field](bugs/genesis-plan-speed.md) |
 | An observer serves no predecessor | `cli/test_observe.py` | Was not tried |
 | A restart discards the reasons for missing credit | `node/test_status_reporter.py` | Was not tried |
 | A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Is partial](merge-audits.md): forgers no longer know that leader. The rest needs a threshold beacon |
@@ -28,7 +29,6 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A late lock costs a third view | `consensus/test_refused_messages.py` | [Is open](failed-views.md) |
 | A newcomer from a snapshot runs no task for up to 63 epochs | `node/test_private_state.py` | [Is open](bugs/newcomer-waits-for-offset-window.md) |
 | Proofs after a migration of 4,000 members take 250 epochs | `chain/test_successor.py` | [Was not tried](bugs/migration-open-credit.md) |
-| Slow nodes lengthen the epochs | `exchange/test_exchange.py` | [Is partial](bugs/slow-node-test.md): 3 of 8 seeds remained under protocol 3 |
 | Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remained under protocol 3 |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
@@ -43,6 +43,8 @@ Several tests of the cap pass or fail by under 4 kB, so any change of the protoc
 
 No test is large enough for these faults of [real runs](real-speedup.md#the-releases-runs): overruns after a partition or the crash of a tenth, and joins that take 7 to 20 minutes or more.
 These have no test either: overruns [in the window of a restart](recovery-from-empty-blocks.md), newcomers' downloads beyond the daily limit, a small mesh's wait for the old ledger, and the dip of late credit after an upgrade.
+Nor have these: [joins that expire](deferred-operations.md) among 4,000 nodes, an attendance that [misses the block after a failed view](deferred-operations.md), [three failed views in a large mesh](sketch-release.md),
+and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested seeds pass by their draws.
 [The checks of protocol 4](checks-of-protocol-4.md) list further leads.
 
 ## Not measured
@@ -64,6 +66,10 @@ These have no test either: overruns [in the window of a restart](recovery-from-e
 
 ## Leads
 
+- Late in an era of 4,000 real nodes, three to six members of some groups finish in time and never count. That was not traced.
+- Groups of 65 or more members need a fifth epoch for their claims, which explains credit after 40 epochs instead of 39.
+- Public attackers that overstate their rates can become the parents, for certificates, of all nodes behind symmetric NATs. Only silent ones [were modelled](relay-slots.md).
+- `benchmarks.long_ledger` and `benchmarks.collective_tools` fail with 64 to 400 and with 16 nodes.
 - Four of 106 [campaign seeds](release-scenarios.md) with long tasks exceed the cap or merge under 90%. Two [short runs of 512 nodes](against-0.3.0.md) exceeded the cap, with epochs of up to 243 s. None was traced or has a test.
 - An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
   had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
@@ -106,6 +112,7 @@ These have no test either: overruns [in the window of a restart](recovery-from-e
 
 ## Tests that a second reader found weaker
 
+- `test_block_after_failed_views_counts_heartbeats` makes the later leader wait for an attendance, so it no longer checks that one arrives in time. Without that wait, it fails on 1 of 24 seeds, which include its own.
 - `chain/test_departure_trust.py` allows exactly a third of hostile nodes after departures, who can halt but not fork. The
   strict bound stays an expected failure.
 - The test of an absent node's credit checks its tasks up to its removal, and waits for its catch-up instead of a fixed epoch.

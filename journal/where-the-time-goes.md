@@ -226,3 +226,119 @@ Commit `64392bb3`, blocks 50 to 117, at three times the true speed on 48 machine
 
 **Nodes wait for each other, and the tail delays no quorum.** From block 25 on, the epochs alternated between 16 and 26 s. The first merge came 18 s after the sketches' attestation, and the delta 13 s after its own.
 The first eight blocks have no task, and still took 12 to 18 s, so the vote phases alone forbade an epoch of twice the limit. Two windows exceeded the cap by 1%, both in an epoch of 55 s with a failed view.
+
+### The machines add three seconds
+
+83 nodes share eight cores, and handle each certificate at the same moment. The compression multiplies that wait. We noticed it when the first changes, at `95dcf7be`, seemed to gain nothing,
+and repeated the runs at 1.25 times the true speed. Nodes then waited for a core 1 to 3% of the time. A volunteer has a whole machine, so the slower runs are nearer the truth, and **all earlier figures of 4,000 nodes are too high.**
+
+| Commit | Compression | Waiting for a core | Blocks | Epoch, s: median; mean; 99% |
+|---|---|---|---|---|
+| `64392bb3`, before | 3 | About 8% | 12 to 34 | 17.5; 19.7; 28.8 |
+| | 1.25 | About 1% | 12 to 48 | **18.4; 18.8; 34.0** |
+| `95dcf7be` | 3 | About 16% | 12 to 40 | 18.0; 19.8; 41.3 |
+| | 1.25 | About 2% | 12 to 32 | 14.9; 15.6; 22.3 |
+| `692e4bc9`, after | 1.25 | About 2% | 12 to 48 | **14.5; 14.6; 22.9** |
+| | | | 50 to 117 | 14.1; 14.2; 19.9 |
+| | | | 118 to 145, around an era's end | 15.9; 16.0; 22.7 |
+
+Each is one run of seed 1 on 48 machines, whose processors differ by up to a factor of two. The median of alternating epochs says little; their mean fell from 21.3 s (blocks 50 to 117, compressed) to 18.8.
+So of the way from 21.8 to 14.5 s, **about 4 s are the protocol's gain, and 3 s the measurement's.** A profile of 144 nodes is flat: no function of the node has a tenth of its time.
+
+The starting code on the unstarved machines:
+
+37 epochs of 3518 honest nodes, in true seconds: median 18.4, mean 18.8, 99% 34.0. 3 had a failed view. A node sent 17977 bytes an epoch, which takes the mean uplink 9.1 s.
+
+| Phase; seconds after half of the nodes finalized the parent | Half | 90% | Last | Tail |
+|---|---|---|---|---|
+| Task | -31.7 | 56.7 | 243.2 | 186.4 |
+| Attestation of the sketch | -30.3 | -28.6 | 8.7 | 37.3 |
+| First merge | -9.0 | -6.7 | 10.8 | 17.6 |
+| Its attestation | -7.2 | -6.3 | 16.9 | 23.2 |
+| Second merge | -4.4 | -2.2 | -1.0 | 1.2 |
+| Its attestation | -2.4 | -2.1 | 2.9 | 5.0 |
+| Delta | 5.8 | 10.3 | 23.6 | 13.4 |
+| Delta applied | 5.7 | 9.5 | 14.7 | 5.2 |
+| Prepare vote | 8.3 | 11.4 | 18.1 | 6.8 |
+| Prepare certificate | 13.4 | 14.6 | 18.3 | 3.7 |
+| Commit vote | 13.5 | 14.8 | 21.3 | 6.5 |
+| Commit certificate | 18.4 | 19.7 | 33.3 | 13.6 |
+
+### After the work on speed
+
+Commit `692e4bc9`, blocks 12 to 145, with 64 groups and 5.6 kB. The epoch is **1.99 times the limit,** so the aim is met without a margin, and not around the era's end. Of 142 blocks with tasks, 139 merged all groups and three merged 63.
+The nodes' logs show no window over the cap. We stopped the run without its final checks, so the other promises have no verdict.
+
+134 epochs of 3490 honest nodes, in true seconds: median 14.5, mean 14.7, 99% 22.7. 9 had a failed view. A node sent 18618 bytes an epoch, which takes the mean uplink 9.5 s.
+
+| Phase; seconds after half of the nodes finalized the parent | Half | 90% | Last | Tail |
+|---|---|---|---|---|
+| Task | -27.0 | 24.5 | 260.2 | 235.7 |
+| Attestation of the sketch | -24.5 | -22.6 | 7.9 | 30.5 |
+| First merge | -16.3 | -10.5 | 11.9 | 22.4 |
+| Its attestation | -13.7 | -11.3 | 11.9 | 23.2 |
+| Second merge | -8.0 | -5.2 | 0.2 | 5.4 |
+| Its attestation | -6.1 | -5.1 | 1.4 | 6.5 |
+| Delta | 4.9 | 7.7 | 21.1 | 13.5 |
+| Delta applied | 4.9 | 7.6 | 11.6 | 4.0 |
+| Prepare vote | 5.3 | 7.8 | 11.8 | 4.0 |
+| Prepare certificate | 10.2 | 11.2 | 15.1 | 3.9 |
+| Commit vote | 10.2 | 11.2 | 15.0 | 3.8 |
+| Commit certificate | 14.5 | 15.5 | 27.1 | 11.6 |
+
+| The first 90% of the nodes | Share of their time |
+|---|---|
+| Training | 63% |
+| Sending | 68% |
+| On a core | 3.0% |
+| Writing to disk | 0.2% |
+| Meanwhile, the voter waits for the delta | 35% |
+| Meanwhile, the voter waits for applying it | 0% |
+| Meanwhile, the voter waits for the block | 3% |
+| Meanwhile, the voter waits for the prepare certificate | 32% |
+| Meanwhile, the voter waits for the pace | 0% |
+| Meanwhile, the voter waits for the commit certificate | 28% |
+
+| Share of the nodes that finalized | In the first 90% | Later |
+|---|---|---|
+| Slowest tenth of the uplinks | 9% | 17% |
+| Slowest tenth of the processors | 10% | 10% |
+| Behind a symmetric NAT | 15% | 25% |
+| Tenth that sent most | 11% | 4% |
+| Within five epochs of a start | 0% | 1% |
+| Missed the prepare certificate | 0% | 1% |
+| Delta came after that certificate, or not live | 1% | 2% |
+
+**Nodes still mostly wait, but the uplinks are now two thirds full.** The last tenth of the nodes delays no quorum. They are more often behind a symmetric NAT or on a slow uplink.
+
+### What each change gained
+
+Only the sum was measured on real processes. M is the mechanism's model alone, S a whole simulation, and C calculated. The gains overlap, and do not add up.
+
+| Change | Its own gain |
+|---|---|
+| [Sketches leave before the lock](sketch-release.md). That ended the alternation, which a repair of the cap had caused | Epoch 15.3 to 13.5 s (M) |
+| [Tasks follow shorter epochs](short-epoch-tasks.md) | Epoch 21.2 to 19.4 s, and 4% of `S` (M) |
+| [Merges wait less for a late group, and their inputs precede operations](late-groups.md) | Epoch 13.1 to 12.4 s, and 12.6 to 12.3 (M) |
+| [The delta precedes operations, and is repaired sooner](delta-latency.md) | Its last step 11.2 to 7.7 s or 8.7, and the epoch 14.7 to 14.2 (M), for 0.6 kB more |
+| [Votes pass other control messages](uplink-waits.md) | 0.4 s an epoch (C) |
+| [Finer cells, and reports without digests](vote-hops.md) | 0.2 s a phase (M) |
+| [Relays of certificates get children by rate](relay-slots.md) | 0.26 s a phase (M) |
+| [A silent or equivocating leader fails sooner](overdue-templates.md) | 3 to 6 s of such an epoch (S) |
+| [Shorter joins, receipts and proofs](operation-bytes.md) | 15% of a body (C) |
+| [Cheaper tests of paths](transport-bytes.md) | 0.2 kB (S) |
+
+[Batched operations](deferred-operations.md) and [parts before their attestation](late-groups.md) failed.
+
+### What stands in the way now
+
+| Obstacle | Measurement |
+|---|---|
+| Bytes. **We aimed at 15 kB, and saved next to nothing:** earlier repairs spend what shorter operations save | 18.6 kB take the mean uplink 9.5 of the 14.5 s. Parts are 7.2 kB, operations 4.5, and certificates and votes 2.6 |
+| The exchange | 29 s from the median sketch's attestation to the median delta, of which the last step takes 11. Voters wait 4.9 s for it |
+| The vote phases | 4.9 and 4.3 s, against 3.7 each. With the delta in time, they would allow epochs of about 9.5 s |
+| Idle trainers | Nodes train 63% of the time, against 69% before, since tasks leave room for the slowest of 64 groups |
+| An era's end | Epochs of 16 s in its last 20 blocks, whose cause was not traced |
+
+`S` of 4,000 nodes was not measured. It would be about 5 with epochs of 14 s and 4.5 with 17 ([calculated](short-epoch-tasks.md)); the goal of 8 is not in reach of this design.
+The whole job needs about 1,050 epochs. They cost 1,300 core-hours at this compression, and about 650 at three times the true speed, where the machines lengthen each by 3 s.

@@ -80,6 +80,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [New parents kept their credit in a full window](credit-of-new-parents.md)
 - [Deregistered leavers flooded the public nodes with proofs](leavers-flood-public-nodes.md)
 - [A message that the budget refused counted as sent](refused-send-counted-as-sent.md)
+- [Early sketches took failed views over the cap](early-sketches-in-failed-views.md)
 
 ## Transport, paths and addresses
 
@@ -147,6 +148,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A late founder trained on a base four epochs old](weak-first-confirmation.md)
 - [A late certificate halted a bare quorum](late-certificate-lowers-epoch.md)
 - [A restarted quorum outran a node that was cut off](restart-forgets-pace.md)
+- [A third of a paced mesh never cast a prepare vote](late-for-good-in-a-paced-mesh.md)
+- [Members that signed no certificate refused `latest`](non-signers-refuse-latest.md)
 
 ## Catch-up
 
@@ -335,6 +338,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom migrate --config` tuned the settings for the founders alone](migration-tuned-for-founders.md)
 - [The founders could not follow a successor that was created again](recreated-successor-locked-out-founders.md)
 - [A piped config of a migration kept the old data](migration-read-config-twice.md)
+- [A banned node stayed in `syncing` in a successor](banned-key-in-successor.md)
 
 ## Verification, export and clients
 
@@ -507,6 +511,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A signal during the start was lost](signal-lost-in-callback.md)
 - [The sign-up page erased unseen lines, duplicated requests and mixed runs](signup-lost-requests-and-lines.md)
 - [A name that did not resolve yet stopped a member](unresolved-name-stopped-member.md)
+- [`loom plan genesis.json` assumed another speed than its run file](genesis-plan-speed.md)
 
 ## Test bed
 
