@@ -22,7 +22,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
 | Quick churn; a departure during two crashes; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
-| Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 1 of 40 seeds remains |
+| Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 2 of 40 seeds remain |
 | Several dual-stack public nodes that lose their primary route all give up their class | `network/test_dual_stack.py` | [Is partial](bugs/restart-during-family-outage.md): the rest needs a rule of the chain |
 | Leavers behind symmetric NATs stay once the last public node has exited (a regression) | `membership/test_departure_liveness.py` | [Cannot tell that from its restart](bugs/leavers-without-public-node.md) |
 | A full disk on the only public node silences members behind symmetric NATs | `consensus/test_recovery.py` | [Is open](bugs/full-public-node.md) |
@@ -36,7 +36,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | The end of a run waits for one audit's replay | `chain/test_final_audits.py` | [Failed](end-of-run.md) |
 | A leader's failed outline keeps joins, receipts and proofs out of two blocks | `membership/test_failed_outline.py` | [Risks a collapse](long-epochs-and-the-cap.md) |
 | A smaller payload can load the mergers more | `chain/test_planner.py` | [Was not tried](merge-latency.md#the-payload) |
-| The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is partial](sending-within-the-cap.md). Three failed rounds behind NAT exceed it on five of eight seeds |
+| The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is partial](sending-within-the-cap.md). Three failed rounds behind NAT exceed it on three of eight seeds |
 | The cap at a full node whose new parents have no path | `network/test_flow_control.py` | [Is partial](bugs/credit-of-new-parents.md) |
 
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).

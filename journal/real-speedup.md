@@ -100,6 +100,13 @@ true speed, one seed each. A wrapper itemized every window above 79 kB with the 
   was 85% busy then. About 100 windows exceeded the cap, up to 112 kB. A node sent 1.6 kB of hole punches per epoch, so paths were still opening. Each needed 145 MB, and growing.
 - **The final checks** of 900 epochs took seven minutes: 1.5 for P1, three for fetching the records over HTTP, and the rest for the replay. The report took 75 s more.
 
+### Protocol 4
+
+One run of `benchmark-512.toml` at `692e4bc9`, with seed 7201, on 18 machines of 8 cores at eight times the true speed, kept every promise: `S` = 2.49 at the loss 1.0147, after 1,036 blocks.
+Its fullest window had 95% of the cap, and nodes waited for a core 6% of the time.
+
+**`S` of 64 nodes was not measured.** We stopped two runs on a shared machine, the second after 571 epochs, when its host took half of the cores. [Simulations](short-epoch-tasks.md) suggest 1.15.
+
 ## 4,000 nodes
 
 Only the whole mesh showed each of these collapses, so we alternated short real runs with fixes. The simulator was no substitute: on a loaded machine it needed minutes per epoch, and we stopped it.

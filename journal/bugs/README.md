@@ -25,6 +25,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The third leader omitted a delta that nearly all nodes held](omitted-whole-delta.md)
 - [After a one-way outage, a connected quorum stayed halted](replies-backed-off-by-count.md)
 - [The third leader overtook the second when some nodes lacked a body](second-leader-overtaken.md)
+- [An aggregator that withheld the lock got every status](acknowledging-withholder-got-every-status.md)
 
 ## Vote log and rollback
 
@@ -81,6 +82,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Deregistered leavers flooded the public nodes with proofs](leavers-flood-public-nodes.md)
 - [A message that the budget refused counted as sent](refused-send-counted-as-sent.md)
 - [Early sketches took failed views over the cap](early-sketches-in-failed-views.md)
+- [A full aggregator accepted all votes although others had room](full-aggregator-accepted-votes.md)
+- [A restarted node aggregated the default block although others had room](restarted-aggregator-accepted-votes.md)
 
 ## Transport, paths and addresses
 
@@ -518,3 +521,4 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom cluster run` did not exit after SIGINT](cluster-interrupt-waits.md)
 - [A campaign of ordinary events](ordinary-events.md)
 - [The checker passed a run without updates](unchecked-progress.md)
+- [Tests in real time failed now and then](tests-in-real-time.md)

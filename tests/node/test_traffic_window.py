@@ -93,6 +93,21 @@ def test_full_window_accepts_the_votes_of_a_quorum_before_it_funds_downloads_aga
     assert node.budget.try_spend(TrafficAccount.RESYNC, 5000)
 
 
+@pytest.mark.parametrize(("window_count", "is_restarted"), [(0, True), (1, True), (2, False)])
+def test_full_window_of_a_restart_votes_a_round_before_it_aggregates_and_relays(window_count, is_restarted):
+    node = Node()
+    for _ in range(window_count):
+        node.window.start_window(node.budget.epoch + 1)
+    node.counters.sent_bytes = LIMIT_BYTES
+    node.advance_time(60, has_quorum=True, round_seconds=50)
+    assert node.budget.try_spend(TrafficAccount.CONSENSUS, 100)
+    assert node.budget.try_spend(TrafficAccount.RELAYING, 100) != is_restarted
+    assert (node.budget.find_closed_account() == TrafficAccount.DECISION) == is_restarted
+    node.advance_time(48, has_quorum=True, round_seconds=50)
+    assert node.budget.try_spend(TrafficAccount.RELAYING, 100)
+    assert node.budget.find_closed_account() > TrafficAccount.CONSENSUS
+
+
 def test_full_window_refuses_votes_until_the_rounds_stop_ending_without_it():
     node = Node()
     node.counters.sent_bytes = LIMIT_BYTES

@@ -129,7 +129,7 @@ class TrafficBudget:
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
         self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
         self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
-        self._is_needed = False  # See `accept_all_votes`.
+        self._may_vote = self._is_needed = False  # See `allow_own_votes` and `accept_all_votes`.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
@@ -150,6 +150,12 @@ class TrafficBudget:
         used_bytes = self._count_sent_bytes() + self._count_inbound_bytes()
         self._window_limit_bytes = max(self._window_limit_bytes, used_bytes) + int(RENEWAL_SHARE * self._limit_bytes)
         self.on_allowance()
+
+    def allow_own_votes(self) -> None:
+        """This node's own votes outrank the cap for the rest of the window. It still aggregates and relays nothing."""
+        if not self._may_vote:
+            self._may_vote = True
+            self.on_allowance()
 
     def accept_all_votes(self) -> None:
         """The quorum seems to need this node, so its votes outrank the cap for the rest of the window."""
@@ -288,7 +294,8 @@ class TrafficBudget:
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""
         spent_bytes, limits = self._spent_bytes[account], _LIMITS[account]
-        if limits.is_vital and self._accepts_all_votes():
+        is_own_vote = self._may_vote and account is not TrafficAccount.RELAYING
+        if limits.is_vital and (is_own_vote or self._accepts_all_votes()):
             return self._window_limit_bytes - spent_bytes
         free_bytes = self._count_free_bytes() - self._count_level_bytes(limits.reserve_share, limits.spending_exposure)
         if account is TrafficAccount.RESYNC:

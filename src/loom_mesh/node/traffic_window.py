@@ -8,6 +8,7 @@ from loom_mesh.overlay.progress import Progress, ProgressMonitor
 
 QUORUM_WAIT_PERIODS = 4
 ROUND_WAIT_PERIODS = 1.5  # From a timeout certificate. See journal/bugs/full-aggregator-accepted-votes.md.
+RESTART_WINDOW_COUNT = 2  # A new process may first finalize the block that it had missed.
 STALL_PERIODS = 1.8  # Beyond a usual epoch. By then, so many aggregators are full that no certificate forms.
 
 
@@ -74,8 +75,14 @@ class TrafficWindow:
         period_seconds = self._period_seconds if is_full else max(self._period_seconds, epoch_seconds)
         if not budget.is_extended():
             period_seconds = max(period_seconds, round_seconds)
+        round_wait_time = self._round_time + ROUND_WAIT_PERIODS * self._period_seconds
+        voting_time = max(self._wait_time + period_seconds, round_wait_time)
+        # A restart fills its window, while the pause has renewed those of the other aggregators.
+        aggregation_time = voting_time + (round_seconds if budget.window_index < RESTART_WINDOW_COUNT else 0)
         if now >= self._wait_time + period_seconds * (QUORUM_WAIT_PERIODS if has_quorum else 1):
             self._wait_time = now if is_paused else math.inf
             budget.renew_window()
-        elif now >= max(self._wait_time + period_seconds, self._round_time + ROUND_WAIT_PERIODS * self._period_seconds):
+        elif now >= aggregation_time:
             budget.accept_all_votes()
+        elif now >= voting_time:
+            budget.allow_own_votes()
