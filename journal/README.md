@@ -21,6 +21,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [The baseline commit](baseline.md) †
 - [Independent checks of the fixes for protocol 4](checks-of-protocol-4.md)
 - [Tasks for short epochs, and the settings of the benchmarks](short-epoch-tasks.md)
+- [Alternating runs against release 0.4.0](against-0.4.0.md)
 
 ## Learning
 

@@ -59,6 +59,6 @@ def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch
         consensus.handle_message(sender, Acknowledgement(topic, 0, 0, 1))
     monkeypatch.setattr(consensus, "_select_status_receivers", lambda *_: [])
     monkeypatch.setattr(consensus, "_request_missing_messages", receivers.append)
-    for _ in range(3):
-        consensus._send_status(0)
+    for attempt in range(3):
+        consensus._send_status(attempt)
     assert receivers == [[7], [3], [7]]
