@@ -11,8 +11,9 @@ Each tester was a model that had written none of the code, and worked for 30 to 
 | Rollback, audits, leavers and credit | `47f3677` | Two leavers that never exited, and a false alarm | Two fault runs of six nodes. It ran no disk snapshot or forger |
 | Halts and the transport, with a record | `aba7ae2` | Two halts and three regressions | 105 epochs and 12,359 requests behind NAT: no fork, rollback or lost credit. One of 582 windows had 110% of the cap |
 | The upgrade steps and the commands | `828eb46` | Members that refuse `latest`, two faults of split detection, two of `loom plan`, and a gap in the steps | The changelog's steps with seven nodes of 0.4.0 and a pip installation; a discarded successor |
+| The work on speed | `aefa6dac` | Late credit in a trusted mesh, which is older | Tickets and invitations of 0.4.0 after an upgrade and a key rotation; 172 epochs, 19 faults and 12,827 requests behind NAT. It ran no deep tree or hostile leader |
 
-The [bugs](bugs/README.md) have an entry for each fix. The fixes that followed the last four checks have had no further tester.
+The [bugs](bugs/README.md) have an entry for each fix. The fixes that followed the last five checks have had no further tester.
 Nearly all scripts of the finds ran once after their fix, not ten times, and about half of their controls ran.
 
 ## 42 real nodes from 0.4.0

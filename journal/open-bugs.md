@@ -66,6 +66,9 @@ and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested 
 
 ## Leads
 
+- On starved machines, two runs of 512 nodes ended with over 400 nodes behind, and one [exceeded the cap](against-0.4.0.md), as did one of 0.4.0. A valid run ended with 183 behind, and a trial of 0.4.0 with 246.
+- A template, and so the beacon value, leaves at its parent's lock, not at its commit certificate.
+- With `max_hostile_fraction = 0` and eight or ten real nodes, some credit takes six epochs instead of five, mostly in the first epochs. An independent tester showed that, also before the work on speed.
 - Late in an era of 4,000 real nodes, three to six members of some groups finish in time and never count. That was not traced.
 - Groups of 65 or more members need a fifth epoch for their claims, which explains credit after 40 epochs instead of 39.
 - Public attackers that overstate their rates can become the parents, for certificates, of all nodes behind symmetric NATs. Only silent ones [were modelled](relay-slots.md).

@@ -84,6 +84,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Early sketches took failed views over the cap](early-sketches-in-failed-views.md)
 - [A full aggregator accepted all votes although others had room](full-aggregator-accepted-votes.md)
 - [A restarted node aggregated the default block although others had room](restarted-aggregator-accepted-votes.md)
+- [A nearly full voter refused the part that its vote needed](full-voter-refused-its-last-part.md)
 
 ## Transport, paths and addresses
 

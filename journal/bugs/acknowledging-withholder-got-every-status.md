@@ -7,8 +7,9 @@
 **Cause.** A waiting node asks one public node in turn for what it lacks, and also the latest aggregator that has acknowledged its vote. Two of the five public nodes had stopped, and two withheld certificates.
 Those two acknowledged votes, so they replaced the honest one, which had acknowledged first.
 
-**Fix.** The statuses go to all that have acknowledged a vote of the epoch, in turn. Their number is unchanged. Seed 5 now takes 46 s (simulated).
+**Fix.** The first status goes to the latest one, and repeated statuses to all that have acknowledged a vote of the epoch, in turn. Their number is unchanged. Seed 5 took 32 s then (simulated).
+We compared this with turning from the first status on (46 s), from the third (46 s), and never (113 s). Each variant redrew the tests of the cap in outages, and failed at least one.
 
-**Still open.** Over 40 seeds, the slowest epoch exceeds a minute on seeds 18 and 21, with 70 and 65 s. Before the fix it did on three.
+**Still open.** With the first of those variants, the slowest epoch of 40 seeds exceeded a minute on seeds 18 and 21, with 70 and 65 s. Before the fix it did on three.
 
 **Test.** `tests/consensus/test_bare_quorum.py`.

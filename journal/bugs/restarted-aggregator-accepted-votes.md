@@ -11,7 +11,7 @@ which took 18 kB in three seconds, while the pause had renewed the windows of th
 
 **Cost.** If all aggregators have restarted and are full, the default block waits for that round.
 
-**Still open.** The window fills as quickly as before, and the epoch takes about two minutes. A third seed of the test passes only by its draws: with slightly other delays, it exceeded the cap in three of four runs,
-also before the work on speed. Its two slowest voters miss slices, and no timeout certificate forms until the windows are renewed. The fix was run on no further seeds.
+**Still open.** The window fills as quickly as before, and the epoch takes about two minutes. The fix was run on no further seeds, and these seeds pass or fail with any change of timing.
+A third one had [another cause](full-voter-refused-its-last-part.md).
 
 **Test.** That one, and `test_full_window_of_a_restart_votes_a_round_before_it_aggregates_and_relays`.

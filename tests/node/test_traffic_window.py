@@ -93,6 +93,19 @@ def test_full_window_accepts_the_votes_of_a_quorum_before_it_funds_downloads_aga
     assert node.budget.try_spend(TrafficAccount.RESYNC, 5000)
 
 
+@pytest.mark.parametrize(("is_overdue", "is_lacking"), [(True, True), (True, False), (False, True)])
+def test_nearly_full_window_takes_parts_only_for_an_overdue_vote(is_overdue, is_lacking):
+    node = Node()
+    budget, is_open = node.budget, is_overdue and is_lacking
+    budget.set_view_reserve(30_000)
+    node.counters.sent_bytes, budget.is_overdue = LIMIT_BYTES - 15_000, is_overdue
+    budget.set_lacking_block_data(is_lacking)
+    assert (budget.find_closed_account() > TrafficAccount.BLOCK_DATA) == is_open
+    assert budget.try_spend(TrafficAccount.BLOCK_DATA, 1500) == is_open
+    node.counters.sent_bytes = LIMIT_BYTES - 9000
+    assert not budget.try_spend(TrafficAccount.BLOCK_DATA, 1500)
+
+
 @pytest.mark.parametrize(("window_count", "is_restarted"), [(0, True), (1, True), (2, False)])
 def test_full_window_of_a_restart_votes_a_round_before_it_aggregates_and_relays(window_count, is_restarted):
     node = Node()

@@ -130,6 +130,7 @@ class TrafficBudget:
         self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
         self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
         self._may_vote = self._is_needed = False  # See `allow_own_votes` and `accept_all_votes`.
+        self._lacks_block_data = False  # See `set_lacking_block_data`.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
         for account, byte_count in self._reservations.values():
@@ -150,6 +151,12 @@ class TrafficBudget:
         used_bytes = self._count_sent_bytes() + self._count_inbound_bytes()
         self._window_limit_bytes = max(self._window_limit_bytes, used_bytes) + int(RENEWAL_SHARE * self._limit_bytes)
         self.on_allowance()
+
+    def set_lacking_block_data(self, is_lacking: bool) -> None:
+        """While this node's vote waits for a part in an overdue window, BLOCK_DATA has the level of RELAYING."""
+        was_lacking, self._lacks_block_data = self._lacks_block_data, is_lacking
+        if is_lacking and not was_lacking:
+            self.on_allowance()
 
     def allow_own_votes(self) -> None:
         """This node's own votes outrank the cap for the rest of the window. It still aggregates and relays nothing."""
@@ -297,6 +304,8 @@ class TrafficBudget:
         is_own_vote = self._may_vote and account is not TrafficAccount.RELAYING
         if limits.is_vital and (is_own_vote or self._accepts_all_votes()):
             return self._window_limit_bytes - spent_bytes
+        if self._is_block_data_urgent() and account is TrafficAccount.BLOCK_DATA:
+            limits = _LIMITS[TrafficAccount.RELAYING]
         free_bytes = self._count_free_bytes() - self._count_level_bytes(limits.reserve_share, limits.spending_exposure)
         if account is TrafficAccount.RESYNC:
             return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
@@ -316,6 +325,8 @@ class TrafficBudget:
 
     def _get_reserve_bytes(self, account: TrafficAccount) -> int:
         """Return the free bytes at the level of the credit for `account`."""
+        if self._is_block_data_urgent() and account <= TrafficAccount.BLOCK_DATA:
+            account = min(account, TrafficAccount.RELAYING)  # Credit covers all more urgent accounts.
         return self._count_level_bytes(_LIMITS[account].reserve_share, _LIMITS[account].credit_exposure)
 
     def _count_level_bytes(self, share: float, exposure: _Exposure) -> int:
@@ -357,6 +368,9 @@ class TrafficBudget:
         return max(
             0, byte_count - self._spent_bytes[TrafficAccount.SYNC] - self._spent_bytes[TrafficAccount.MEMBERSHIP]
         )
+
+    def _is_block_data_urgent(self) -> bool:
+        return self._lacks_block_data and self.is_overdue
 
     def _accepts_all_votes(self) -> bool:
         """A window that has exceeded the cap gains nothing by refusing votes, and a flood must not block them."""
