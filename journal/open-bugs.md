@@ -13,7 +13,6 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | A lost store loses unproved credit | `membership/test_late_credit.py` | [Failed once](bugs/lost-store-loses-credit.md); depositing proofs with a neighbor is left |
 | An omitted task whose period gets no receipt has no proof | `chain/test_result_proofs.py` | [Is partial](bugs/omitted-task-lacks-proof.md) |
 | Withheld inputs of a group that leaves cause only a notice | `chain/test_audit_alarms.py` | [Was not tried](audit-alarms.md): fetch them from the producing groups |
-| A genesis stores no `node_tokens_per_second` | `cli/test_plan_estimates.py` | [Needs a field](bugs/genesis-plan-speed.md) |
 | An observer serves no predecessor | `cli/test_observe.py` | Was not tried |
 | A restart discards the reasons for missing credit | `node/test_status_reporter.py` | Was not tried |
 | A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Is partial](merge-audits.md): forgers no longer know that leader. The rest needs a threshold beacon |

@@ -7,10 +7,8 @@ With `node_tokens_per_second = 90000`, the file gave 27 hours, and its genesis 5
 
 **Cause.** A genesis stores the task size, but neither the speed nor which of the two the file stated. The command divided the size by the duration, which is right only for a stated speed.
 
-**Fix, for the first case.** A genesis always gets the estimate for its model, as does every file without `node_tokens_per_second`. If the task does not have the size for that estimate, the command
-names its assumption and `--tokens-per-second`.
+**Fix.** No inference can tell the two cases apart, since both can give the same genesis. The settings of a genesis now hold `node_tokens_per_second` if the file states it, and
+`plan`, `init` and `doctor` take the speed from one function. The doctor had used the estimate too. A successor keeps the value with the task size. A run that an earlier release began lacks it,
+so its plan has the estimate, and prints that speed.
 
-**Open.** A file that states a speed still has another forecast than its genesis. That now includes one that also states a duration, which the division got right.
-No inference can tell the two cases apart, since both can give the same genesis. A fix needs a new field there, which changes the run id and so the draws of every simulated test.
-
-**Test.** `test_genesis_of_a_fixed_task_has_the_plan_of_its_settings` in `tests/cli/test_plan_estimates.py`. Its second case is an expected failure.
+**Test.** `test_genesis_of_a_fixed_task_has_the_plan_of_its_settings` in `tests/cli/test_plan_estimates.py`.

@@ -120,21 +120,19 @@ def test_genesis_has_the_plan_of_its_settings(run_loom):
 
 
 @pytest.mark.parametrize(
-    "settings",
+    ("settings", "expected"),
     [
-        "training.sequence_count = 8\nmesh.task_seconds = 100",
-        pytest.param(
-            "node_tokens_per_second = 90_000", marks=pytest.mark.xfail(strict=True, reason="a genesis stores no speed")
-        ),
+        ("training.sequence_count = 8\nmesh.task_seconds = 100", "at 19,666 tokens/s"),
+        ("node_tokens_per_second = 90_000", "at 90,000 tokens/s"),
     ],
     ids=["stated size", "stated speed"],
 )
-def test_genesis_of_a_fixed_task_has_the_plan_of_its_settings(run_loom, settings):
+def test_genesis_of_a_fixed_task_has_the_plan_of_its_settings(run_loom, settings, expected):
     Path("run.toml").write_text(f"{settings}\nmesh.expected_node_count = 1\n")
     assert run_loom("keygen --name ada --data-directory ada --advertise 192.0.2.1:7000").exit_status == 0
     assert run_loom("init run.toml ada/member.json").exit_status == 0
     assert (result := run_loom("plan genesis.json")).stdout == run_loom("plan run.toml").stdout
-    assert "assumes 19,666 tokens/s" in result.stderr
+    assert expected in result.stdout
 
 
 def test_plan_refuses_shards_whose_vocabulary_exceeds_the_model(run_loom):

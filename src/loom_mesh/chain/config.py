@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.model_config import ModelConfig
@@ -70,6 +70,8 @@ class RunConfig(Struct, frozen=True, forbid_unknown_fields=True):
     mesh: MeshConfig = field(default_factory=MeshConfig)
     # A successor run starts from an exported model.safetensors with this SHA-256, stored at `data.location`.
     initial_weights_hash: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")] | None = None
+    # The speed of a typical node. The task is sized for it, and forecasts assume it. By default it is estimated.
+    node_tokens_per_second: Annotated[float, Meta(gt=0, le=1e9)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.initial_weights_hash and not self.data.location:

@@ -37,7 +37,7 @@ from loom_mesh.cli.node_files import (
 )
 from loom_mesh.cli.options import add_cpu_share_option, add_training_options
 from loom_mesh.cli.probes import measure_reachability, poll_peers, probe_own_address, query_invitation, query_tasks
-from loom_mesh.cli.run_file import estimate_tokens_per_second
+from loom_mesh.cli.run_file import get_planned_speed
 from loom_mesh.cli.status import describe_reachability, fetch_status
 from loom_mesh.crypto.keys import NodeKey
 from loom_mesh.exact.backends import explain_unused_gpu, select_backend
@@ -247,7 +247,7 @@ class Doctor:
         state = read_stored_state(genesis, self._directory)
         settings, task_seconds = state.assignments[-1].settings, state.assignments[-1].task_seconds
         sequence_count, source = settings.sequence_count, "the planned tasks"
-        forecast = estimate_run(config, genesis.plan, estimate_tokens_per_second(config.model))
+        forecast = estimate_run(config, genesis.plan, get_planned_speed(config))
         epoch_seconds = task_seconds or get_pace_seconds(state) or forecast.epoch_seconds
         if report := query_tasks(genesis, self._list_polled_peers(files)):
             sequence_count, epoch_seconds, source = report.sequence_count, report.epoch_milliseconds / 1000, "the run"

@@ -14,7 +14,7 @@ from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.options import parse_path
 from loom_mesh.cli.plan import describe_task
 from loom_mesh.cli.run_checks import check_distinct_addresses, pin_usable_data
-from loom_mesh.cli.run_file import convert_run_file
+from loom_mesh.cli.run_file import convert_run_file, get_planned_speed
 from loom_mesh.crypto.keys import SECRET_BYTES, NodeKey
 from loom_mesh.learning.exported_weights import load_exported_weights
 from loom_mesh.node.key_file import create_key_file, read_key_file
@@ -41,9 +41,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     if genesis_path.exists():
         advice = "delete it if its run has not started, or select another --output-directory"
         raise FileExistsError(f"{genesis_path} already exists; {advice}")
-    config, speed = convert_run_file(
-        parse_toml(arguments.config), arguments.config, member_count=len(arguments.members)
-    )
+    config = convert_run_file(parse_toml(arguments.config), arguments.config, member_count=len(arguments.members))
     members = [read_json(path, Member) for path in arguments.members]
     check_distinct_addresses(members)
     pinned_data = pin_usable_data(config.data, config.model)
@@ -57,7 +55,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     if not key_path.exists():
         create_key_file(key_path, secret)
     write_json(genesis_path, genesis, is_exclusive=True)
-    forecast = estimate_run(genesis.config, genesis.plan, speed)
+    forecast = estimate_run(genesis.config, genesis.plan, get_planned_speed(config))
     print_with_corpus_passes(
         [
             ("Run id", genesis.run_id.hex()),

@@ -24,15 +24,9 @@ from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.cli.corpus_passes import print_with_corpus_passes
 from loom_mesh.cli.files import parse_toml, read_json
 from loom_mesh.cli.forecast import Forecast, estimate_join_seconds, estimate_run
-from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate, print_warning
+from loom_mesh.cli.formatting import format_bytes, format_duration, format_rate
 from loom_mesh.cli.options import parse_count, parse_path, parse_rate
-from loom_mesh.cli.run_file import (
-    RunSettings,
-    convert_run_file,
-    estimate_tokens_per_second,
-    has_estimated_task_size,
-    replace_node_count,
-)
+from loom_mesh.cli.run_file import convert_run_file, get_planned_speed, replace_node_count
 from loom_mesh.cli.speedup_model import SPEED_SIGMA, count_target_tokens, estimate_pace_share
 from loom_mesh.cli.tuning import size_following_task, tune_run
 from loom_mesh.learning.data.dataset import open_dataset
@@ -66,14 +60,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    (config, planned_speed), node_count, scenario = _load_config(arguments.config, arguments.node_count)
+    config, node_count, scenario = _load_config(arguments.config, arguments.node_count)
     plan = create_plan(config, node_count)
-    speed = arguments.tokens_per_second or planned_speed
-    if _is_genesis(arguments.config) and not (arguments.tokens_per_second or has_estimated_task_size(config)):
-        print_warning(
-            f"a genesis stores no speed, so this forecast assumes {speed:,.0f} tokens/s; "
-            "if the run file sets node_tokens_per_second, pass that value as --tokens-per-second"
-        )
+    speed = arguments.tokens_per_second or (scenario and scenario.cpu.tokens_per_second) or get_planned_speed(config)
     downlink = arguments.node_downlink or (scenario and (scenario.network.downlink_bits_per_second or math.inf)) or 0
     forecast = estimate_run(config, plan, speed, downlink / 8)
     fields = list_plan_fields(config, plan) + list_forecast_fields(config, plan, forecast, arguments.downlink)
@@ -87,25 +76,19 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _is_genesis(path: Path) -> bool:
-    return path.suffix.lower() == ".json"
-
-
-def _load_config(path: Path, node_count: int | None) -> tuple[RunSettings, int, Scenario | None]:
+def _load_config(path: Path, node_count: int | None) -> tuple[RunConfig, int, Scenario | None]:
     """Return the settings of the genesis, the number of its founders, and the scenario if `path` is one."""
-    if _is_genesis(path):
+    if path.suffix.lower() == ".json":
         genesis = read_json(path, Genesis)
         config = replace_node_count(genesis.config, node_count or genesis.plan.node_count, path)
-        return RunSettings(config, estimate_tokens_per_second(config.model)), len(genesis.members), None
+        return config, len(genesis.members), None
     if (document := parse_toml(path)).keys() >= {"node_count", "duration_epochs"}:
         from loom_mesh.testbed.hosts import create_run_config  # It imports the whole node.
 
         scenario = read_scenario(path, [f"mesh.expected_node_count={node_count}"] if node_count else [])
-        config = create_run_config(replace(scenario, time_compression=1))
-        speed = scenario.cpu.tokens_per_second or estimate_tokens_per_second(config.model)
-        return RunSettings(config, speed), scenario.node_count, scenario
-    settings = convert_run_file(document, path, node_count=node_count)
-    return settings, settings.config.mesh.expected_node_count or 0, None
+        return create_run_config(replace(scenario, time_compression=1)), scenario.node_count, scenario
+    config = convert_run_file(document, path, node_count=node_count)
+    return config, config.mesh.expected_node_count or 0, None
 
 
 def describe_task(config: RunConfig, forecast: Forecast) -> str:

@@ -1,10 +1,10 @@
 """Reads an operator's TOML file, and derives the task and the payload that it leaves open."""
 
 from pathlib import Path
-from typing import Annotated, Any, NamedTuple
+from typing import Any
 
-from msgspec import Meta
-from msgspec.structs import asdict, replace
+from msgspec import to_builtins
+from msgspec.structs import replace
 
 from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.planner import Plan
@@ -21,33 +21,21 @@ GPU_SPEED = 4e12
 MIN_EFFECTIVE_PARAMETER_COUNT = 1_000_000  # Fixed costs dominate a step of a smaller model.
 
 
-class RunFile(RunConfig, frozen=True, forbid_unknown_fields=True):
-    node_tokens_per_second: Annotated[float, Meta(gt=0, le=1e9)] | None = None
-
-
-class RunSettings(NamedTuple):
-    config: RunConfig
-    tokens_per_second: float  # Of a typical node. The task is sized for it, and every forecast assumes it.
-
-
 def estimate_tokens_per_second(model: ModelConfig) -> float:
     speed = CPU_CORE_SPEED if model.parameter_count <= MAX_CPU_PARAMETER_COUNT else GPU_SPEED
     return speed / max(model.parameter_count, MIN_EFFECTIVE_PARAMETER_COUNT)
 
 
-def has_estimated_task_size(config: RunConfig) -> bool:
-    """Return False if the run file has stated a speed or a task size. A genesis does not record which."""
-    estimated_count = estimate_tokens_per_second(config.model) * (config.mesh.task_seconds or 0)
-    return abs(estimated_count - config.training.get_task_token_count(config.model)) < config.model.sequence_length
+def get_planned_speed(config: RunConfig) -> float:
+    """Return the tokens per second of a typical node, which the task size and every forecast assume."""
+    return config.node_tokens_per_second or estimate_tokens_per_second(config.model)
 
 
 def read_run_config(
     path: Path, *, member_count: int | None = None, node_count: int | None = None, group_count: int | None = None
 ) -> RunConfig:
     document = parse_toml(path)
-    return convert_run_file(
-        document, path, member_count=member_count, node_count=node_count, group_count=group_count
-    ).config
+    return convert_run_file(document, path, member_count=member_count, node_count=node_count, group_count=group_count)
 
 
 def convert_run_file(
@@ -57,17 +45,15 @@ def convert_run_file(
     member_count: int | None = None,
     node_count: int | None = None,
     group_count: int | None = None,
-) -> RunSettings:
+) -> RunConfig:
     """`node_count` replaces `mesh.expected_node_count`, and `member_count` applies if neither is set.
 
     `group_count` replaces `mesh.group_count`. Without a `node_count`, it also selects a registry of full groups.
     """
-    values = asdict(convert_document(document, RunFile, path))
-    node_tokens_per_second = values.pop("node_tokens_per_second")
-    config = RunConfig(**values)
+    config = convert_document(document, RunConfig, path)
+    node_tokens_per_second = config.node_tokens_per_second
     if group_count:
-        mesh = asdict(config.mesh) | {"group_count": group_count}
-        config = convert_document(values | {"mesh": mesh}, RunConfig, path)
+        config = _validate_config(config, path, group_count=group_count)
         node_count = node_count or group_count * MAX_ATTESTER_COUNT
     if node_count:
         config = replace_node_count(config, node_count, path)
@@ -77,7 +63,7 @@ def convert_run_file(
     stated_names = sorted(document.get("training", {}).keys() & {"local_step_count", "sequence_count"})
     if stated_names and node_tokens_per_second:
         raise ValueError(f"{path}: {node_tokens_per_second=} conflicts with training.{stated_names[0]}; remove one")
-    tokens_per_second = node_tokens_per_second or estimate_tokens_per_second(config.model)
+    tokens_per_second = get_planned_speed(config)
     # Measurements correct the estimates, unless the file fixes the size or the speed.
     is_following = bool(config.mesh.max_task_seconds) or not (stated_names or node_tokens_per_second)
 
@@ -86,10 +72,13 @@ def convert_run_file(
         mesh = sized.mesh if is_following else replace(candidate.mesh, min_task_seconds=config.mesh.min_task_seconds)
         return replace(sized, mesh=mesh, training=config.training if stated_names else sized.training)
 
-    config = tune_run(config, planned_count, tokens_per_second, size_task).config
-    return RunSettings(convert_document(asdict(config), RunConfig, path), tokens_per_second)
+    return _validate_config(tune_run(config, planned_count, tokens_per_second, size_task).config, path)
 
 
 def replace_node_count(config: RunConfig, node_count: int, path: Path) -> RunConfig:
-    mesh = asdict(config.mesh) | {"expected_node_count": node_count}
-    return convert_document(asdict(config) | {"mesh": mesh}, RunConfig, path)
+    return _validate_config(config, path, expected_node_count=node_count)
+
+
+def _validate_config(config: RunConfig, path: Path, **mesh_changes: int) -> RunConfig:
+    document = to_builtins(config)
+    return convert_document(document | {"mesh": document["mesh"] | mesh_changes}, RunConfig, path)

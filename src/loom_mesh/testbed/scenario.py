@@ -169,6 +169,8 @@ class Scenario(RunConfig, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.mesh.final_epoch is not None:
             raise ValueError(f"set duration_epochs instead of mesh.final_epoch={self.mesh.final_epoch}")
+        if self.node_tokens_per_second:
+            raise ValueError("set cpu.tokens_per_second instead of node_tokens_per_second")
         if self.ends_at_target_loss and not (self.target_losses and self.validation_interval_epochs > 1):
             raise ValueError("ends_at_target_loss requires target_losses, and validation_interval_epochs above 1")
         for index, fault in enumerate(self.faults):

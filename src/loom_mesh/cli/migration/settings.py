@@ -77,7 +77,7 @@ def find_inherited_loss(source: DataDirectory, inheritance: Inheritance, config:
 
 
 def _read_config(path: Path, old: RunConfig, member_count: int, data_location: DataLocations) -> RunConfig:
-    config = convert_run_file(document := parse_toml(path), path, member_count=member_count).config
+    config = convert_run_file(document := parse_toml(path), path, member_count=member_count)
     if config.model != old.model:
         raise ValueError(f"{path} has {config.model}, but the weights have {old.model}")
     data = pin_usable_data(config.data, config.model) if "data" in document else old.data
@@ -88,5 +88,5 @@ def _read_config(path: Path, old: RunConfig, member_count: int, data_location: D
     if stated_names.isdisjoint(TASK_SIZE_NAMES):
         training = replace(config.training, sequence_count=old.training.get_sequence_count())
         mesh = replace(config.mesh, **{name: getattr(old.mesh, name) for name in TASK_DURATION_NAMES})
-        config = replace(config, training=training, mesh=mesh)
+        config = replace(config, training=training, mesh=mesh, node_tokens_per_second=old.node_tokens_per_second)
     return config
