@@ -43,11 +43,13 @@ from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules, hash_body, hash_manifest
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import NodeKey, derive_update_key
+from loom_mesh.crypto.mountain_range import encode_new_nodes
 from loom_mesh.crypto.signatures import BLS, decode_public_key
 from loom_mesh.learning.model_config import MODEL_PRESETS
 from loom_mesh.sync.compression import compress_blob
 
 WARMUP_EPOCHS = 4  # Until the decoded public keys are cached.
+NEW_KEY_SHARE = 0.2  # A bare quorum then still includes over half of the trusted keys, as one skip requires.
 
 
 class SyntheticChain:
@@ -117,18 +119,19 @@ class SyntheticChain:
 
 def measure_light_client(chain, new_key_count):
     """Return the bytes and seconds to go from a trusted checkpoint to a block whose registry has many new keys."""
-    entries, states, byte_counts = {}, {}, []
+    entries, states, byte_counts, history_nodes = {}, {}, [], []
     for is_target in (False, True):
         state = chain.state
         if is_target:
             accounts = list(state.accounts)
             for node_id in state.registry[:new_key_count]:
                 key = chain.keys[node_id] = NodeKey(hash_values("new node", node_id))
-                member = create_member(key, f"node{node_id}", None)
-                accounts[node_id] = Account(member.identity, 0, possession_proof=member.possession_proof)
+                join = create_join(chain.genesis.run_id, key, f"node{node_id}", None, 0, Profile())
+                accounts[node_id] = Account(join.identity, 0, possession_proof=join.signature)
             chain.state = replace(state, accounts=tuple(accounts))
             while chain.state.epoch < state.epoch + 100:
                 block = replace(entries[state.epoch + 1].block, epoch=chain.state.epoch + 1)
+                history_nodes += encode_new_nodes(chain.state.history_peaks, block.epoch, hash_block(block))
                 chain.state = chain.rules.apply_entry(chain.state, replace(entries[state.epoch + 1], block=block))
         entries[chain.state.epoch + 1] = chain.create_entry(())
         states[chain.state.epoch + 1] = chain.state.encode_fields()
@@ -138,10 +141,12 @@ def measure_light_client(chain, new_key_count):
         return decode_parent_state(block, states[block.epoch])
 
     trusted_checkpoint = min(entries), hash_block(entries[min(entries)].block)
+    last_leaf = chain.state.history_peaks, max(entries), hash_block(entries[max(entries)].block)
     source = SimpleNamespace(
         rules=chain.rules,
         read_entry=entries.get,
         read_parent_state=read_parent_state,
+        read_history_path=lambda _: history_nodes + encode_new_nodes(*last_leaf),
         trusted_checkpoint=trusted_checkpoint,
     )
     decode_public_key.cache_clear()
@@ -173,8 +178,10 @@ def main():
         f"{byte_count / 1e3:.1f} kB and {1e3 * seconds:.0f} ms of CPU time per entry; "
         f"a delta has {plan.exchange.delta_bytes / 1e6:.1f} MB"
     )
-    byte_count, seconds = measure_light_client(chain, int(0.4 * arguments.node_count))
-    print(f"light client, 40% new keys since its trusted checkpoint: {byte_count / 1e6:.1f} MB, {seconds:.1f} s")
+    byte_count, seconds = measure_light_client(chain, int(NEW_KEY_SHARE * arguments.node_count))
+    print(
+        f"light client, {NEW_KEY_SHARE:.0%} new keys since its checkpoint: {byte_count / 1e6:.1f} MB, {seconds:.1f} s"
+    )
 
 
 if __name__ == "__main__":

@@ -5,3 +5,23 @@
 Do 4,000 real nodes of protocol 4 recover from a partition with and without a quorum, a mass departure and a restart of all, and do they keep the cap meanwhile?
 One machine carries 1,000 nodes, whose trees are a level shallower and whose bodies are not full, and the release before recovered at that size but not at this one.
 4,000 nodes need 48 machines of eight cores for their memory and their signatures. The same run is the first of this size to reach its final checks.
+
+The scenario has the hosts of `benchmark-4000.toml`, and a time compression of 2. Times here are logged seconds, so a usual epoch takes 7 to 8.
+
+## The first run: no recovery from a partition of a fifth
+
+Real, seed 81001, at `73caf8bf`. A fifth of the nodes were cut off for 60 s after block 18. We stopped the run after block 26, before its other faults.
+
+| Block | 19 | 20 | 21 | 22 | 23 | 24 | 25 | 26 |
+|---|---|---|---|---|---|---|---|---|
+| Seconds | 12 | 13 | 26 | 26 | 92 | 87 | 76 | 66 |
+| Updates merged, of 64 | 64 | 64 | 64 | 63 | 0 | 59 | 43 | 0 |
+| Second merges end, in seconds after the parent block | | -9 | 1 | 1 | 10 | 17 | 19 | 37 |
+| Overruns | 0 | 0 | 0 | 44 | 1,925 | 1,347 | 667 | 282 |
+
+The partition ended in block 22. P1 to P4 held, and the final checks took 80 s. An independent client made 94,610 requests to 148 nodes, and found no violation.
+
+**The pipeline fell behind during the partition, and full windows kept it there.** The first merges of block 24 were computed 79 s before the parent block, but attested only 5 s after it.
+The windows held little model data. In those that nodes itemized, mostly the fuller ones, a healthy block had 14 kB of parts and 6 kB of operations, and block 26 had 4 and 26 kB.
+Nearly all of those operations were single presences of nodes with misses. Polls took 6 kB, inline proposals and templates up to 11 kB, and one aggregator received 55 kB of repeated votes.
+The cut-off nodes needed 50 to 200 s to catch up. 240 nodes show none of this, since they have one merge round and room in their bodies.

@@ -7,8 +7,8 @@ a block that has a quorum of its own registry and signatures of over a third of 
 trusted keys beside one key of its own minus their sum. Its single signature then verifies as theirs. Accounts therefore keep
 their proofs of possession, 48 bytes each, and the client checks that of each new signer. A test builds the forgery.
 
-`benchmarks/long_ledger.py` measures one skip with real signatures, 4,000 nodes, 5,000 accounts and 40% new keys: 2.9 MB and
-1.8 s of CPU time, including the trusted state. No step reads anything whose size follows the chain's length, but for expired
+`benchmarks/long_ledger.py` measures one skip with real signatures, 4,000 nodes, 5,000 accounts and 20% new keys: 2.7 MB and
+2.8 s of CPU time on a loaded machine, including the trusted state. No step reads anything whose size follows the chain's length, but for expired
 accounts in the state. Without a recent trusted hash, a client needs one skip per turnover of the registry.
 
 | Choice | Alternative | Reason |

@@ -71,7 +71,6 @@ and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested 
 - Late in an era of 4,000 real nodes, three to six members of some groups finish in time and never count. That was not traced.
 - Groups of 65 or more members need a fifth epoch for their claims, which explains credit after 40 epochs instead of 39.
 - Public attackers that overstate their rates can become the parents, for certificates, of all nodes behind symmetric NATs. Only silent ones [were modelled](relay-slots.md).
-- `benchmarks.long_ledger` and `benchmarks.collective_tools` fail with 64 to 400 and with 16 nodes.
 - Four of 106 [campaign seeds](release-scenarios.md) with long tasks exceed the cap or merge under 90%. Two [short runs of 512 nodes](against-0.3.0.md) exceeded the cap, with epochs of up to 243 s. None was traced or has a test.
 - An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
   had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
