@@ -291,3 +291,15 @@ def test_upgrade_waits_for_the_weights_of_a_scheduled_adoption(create_chain):
     assert not chain.append_block().upgrade
     chain.append_block(*(chain.create_presence(node_id, protocol_version=5, prepared_epoch=8) for node_id in range(7)))
     assert chain.append_block().upgrade
+
+
+def test_rotation_never_restores_a_retired_admission_key(chain):
+    first, second = chain.state.authority, chain.create_key("second").public_key
+    scheduled = create_steering(chain, first, epoch=chain.state.epoch + 4)
+    chain.append_block(scheduled)
+    chain.append_block(create_steering(chain, replace(first, admission_key=second)))
+    assert not chain.is_accepted(create_steering(chain, first))
+    while chain.state.pending_steering:
+        chain.append_block()
+    assert chain.state.authority.admission_key == second
+    assert not chain.is_accepted(chain.create_join("joiner"))

@@ -324,3 +324,16 @@ def test_ticket_names_a_node_with_misses_that_runs_in_the_source_directory(store
             assert list_ticket_peers(genesis, state, str(directory.path)).entries[0][1] == member.address
         with pytest.raises(ValueError, match="have stopped answering"):  # The node was killed.
             list_ticket_peers(genesis, state, str(directory.path))
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_migration_withdraws_an_adoption_after_the_end_of_training(create_stored_chain, run_loom, is_finished):
+    chain = create_stored_chain(final_epoch=6, audit_fraction=0.0).append_epochs(3)
+    steering = Steering(1, 100, AdoptWeights(2, chain.archive.read_weights_root(2)))
+    signature = chain.keys[0].sign_message(build_steering_message(chain.genesis.run_id, steering))
+    chain.append_epoch(body=(replace(steering, signatures=((0, signature),)),))
+    chain.append_epochs(2 * is_finished)
+    while is_finished and not chain.tip.state.is_finished:
+        chain.append_epoch(contributors=[()], body=tuple(map(chain.create_receipt, chain.tip.state.credit_periods)))
+    assert "Withdrawn" in migrate_chain(run_loom, chain).stdout
+    np.testing.assert_equal(read_first_weights(chain.directory), dict(chain.learner.get_weights(chain.tip.checkpoint)))

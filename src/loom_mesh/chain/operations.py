@@ -46,7 +46,14 @@ from loom_mesh.chain.registry import RegistryEditor
 from loom_mesh.chain.result_proofs import add_attested_commitment, remove_proved_tasks
 from loom_mesh.chain.signing import bind_task, build_operation_message
 from loom_mesh.chain.state import ChainState, CreditPeriod
-from loom_mesh.chain.steering import change_controls, explain_refusal, has_same_signers, is_due, schedule_change
+from loom_mesh.chain.steering import (
+    change_controls,
+    explain_refusal,
+    has_same_signers,
+    is_due,
+    rotate_keys,
+    schedule_change,
+)
 from loom_mesh.chain.task_sizes import apply_lateness
 from loom_mesh.crypto.signatures import FailureCounter, SignatureScheme
 
@@ -180,7 +187,7 @@ class StateEditor:
             case RevokeInvitation():
                 self._registry.revoke_invitation(change.invitation_id, change.expiry_epoch)
             case Authority():
-                self._state = replace(self._state, authority=change)
+                self._state = replace(self._state, authority=rotate_keys(self._state.authority, change))
             case Upgrade():
                 self._state = replace(self._state, upgrade=change)
 

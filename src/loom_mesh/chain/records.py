@@ -345,12 +345,13 @@ class RevokeInvitation(Record, frozen=True, tag=2):
     expiry_epoch: Index
 
 
-class Authority(Record, frozen=True, tag=3):
+class Authority(Record, frozen=True, tag=3, omit_defaults=True):
     """A new admission key revokes all unused tickets and invitations."""
 
     admission_key: PublicKey
     steering_keys: Annotated[tuple[PublicKey, ...], Meta(max_length=MAX_STEERING_KEY_COUNT)]
     threshold: int
+    retired_keys: tuple[PublicKey, ...] = ()  # Earlier admission keys. Only the chain's state sets them.
 
     def __post_init__(self) -> None:
         if not 0 < self.threshold <= len(set(self.steering_keys)) == len(self.steering_keys):

@@ -39,6 +39,8 @@ def explain_refusal(run_id: bytes, scheme: SignatureScheme, state: ChainState, s
         and (change.source_epoch, change.weights_root) not in state.restore_points
     ):
         return f"source_epoch={change.source_epoch} is no longer a restore point"
+    if isinstance(change, Authority) and (change.retired_keys or change.admission_key in authority.retired_keys):
+        return "its admission key is retired, and would make the revoked invitations valid again; name the current one"
     if len(signatures) < authority.threshold:
         return f"it has {len(signatures)} signatures, but threshold={authority.threshold}"
     message, keys = build_steering_message(run_id, steering), authority.steering_keys
@@ -129,6 +131,13 @@ def apply_upgrade(state: ChainState) -> ChainState:
         return replace(state, upgrade=None, assignments=(*earlier, replace(latest, awaits_upgrade=True)))
     pending = tuple(item for item in state.pending_steering if not isinstance(item.change, Upgrade))
     return replace(state, is_finished=True, pending_steering=pending)
+
+
+def rotate_keys(current: Authority, change: Authority) -> Authority:
+    """The admission key of a scheduled `change` may have been retired since. The current one then stays."""
+    if change.admission_key in (current.admission_key, *current.retired_keys):
+        return replace(change, admission_key=current.admission_key, retired_keys=current.retired_keys)
+    return replace(change, retired_keys=(*current.retired_keys, current.admission_key))
 
 
 def has_same_signers(first: Authority, second: Authority) -> bool:

@@ -1,4 +1,4 @@
-"""Tells whether a change that the chain accepts has its effect. No state transition depends on this."""
+"""Tells whether a change that the chain accepts has its effect. Only a successor's genesis depends on this."""
 
 import math
 

@@ -166,7 +166,7 @@ def _convert_arguments(arguments: argparse.Namespace, change_type: type[Value]) 
     """Check each argument against the bounds that nodes enforce when they decode the change."""
     values = {}
     for field in msgspec.structs.fields(change_type):
-        value = getattr(arguments, field.name, None)
+        value = getattr(arguments, field.name, field.default)
         try:
             values[field.name] = msgspec.convert(value, field.type)
         except msgspec.ValidationError as error:

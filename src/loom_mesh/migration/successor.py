@@ -19,6 +19,7 @@ from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.planner import PlanError
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, NodeAddress, Profile, Steering, Upgrade
+from loom_mesh.chain.steering_outcome import explain_futile_schedule
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.signatures import BLS, SIGNATURE_BYTES, SignatureScheme
 from loom_mesh.learning.data.config import DataConfig
@@ -89,6 +90,20 @@ def reschedule_steering(pending_steering: Iterable[Steering], last_epoch: int) -
 
 def find_scheduled_adoption(pending_steering: Iterable[Steering]) -> Steering | None:
     return next((item for item in pending_steering if isinstance(item.change, AdoptWeights)), None)
+
+
+def omit_unreachable_adoption(successor: Genesis, inheritance: Inheritance) -> Genesis:
+    """A scheduled adoption that the end of training precedes must not replace the final weights."""
+    predecessor, scheduled = successor.predecessor, inheritance.scheduled_adoption
+    assert predecessor is not None
+    if scheduled is None or predecessor.epoch < inheritance.adoption_epoch:  # The latter is already activated.
+        return successor
+    state = ChainRules(successor).create_initial_state()
+    rescheduled = replace(scheduled, epoch=scheduled.epoch - predecessor.epoch)
+    reasons = explain_futile_schedule(replace(state, pending_steering=(*state.pending_steering, rescheduled)))
+    if inheritance.state.is_finished or scheduled.number in reasons:
+        return replace(successor, predecessor=replace(predecessor, adoption=None))
+    return successor
 
 
 def settle_adoption(predecessor: Predecessor, scheduled: Steering | None) -> Predecessor:

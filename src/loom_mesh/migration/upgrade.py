@@ -39,7 +39,12 @@ from loom_mesh.crypto.hashing import hash_bytes, hash_values
 from loom_mesh.errors import ChainError
 from loom_mesh.migration.archive_source import convert_record
 from loom_mesh.migration.formats import CHAIN_FORMATS
-from loom_mesh.migration.successor import create_registry_member, derive_successor, settle_adoption
+from loom_mesh.migration.successor import (
+    create_registry_member,
+    derive_successor,
+    omit_unreachable_adoption,
+    settle_adoption,
+)
 
 Value = TypeVar("Value")
 
@@ -151,8 +156,10 @@ def derive_upgraded_genesis(rules: ChainRules, last: LastBlock) -> Genesis:
         upgraded_version=genesis.version,
         addresses=tuple(item for item in genesis.founder_addresses.items() if item[0] not in founder_keys),
     )
-    predecessor = settle_adoption(predecessor, inheritance.scheduled_adoption)
     successor = derive_successor(inheritance._replace(predecessor=predecessor), founders, scheme=rules.scheme)
+    successor = omit_unreachable_adoption(successor, inheritance)
+    assert successor.predecessor is not None
+    successor = replace(successor, predecessor=settle_adoption(successor.predecessor, inheritance.scheduled_adoption))
     # The seed draws the first groups. The last leader could try any number of block hashes, but has one beacon value.
     return replace(successor, seed=hash_values("upgrade", genesis.run_id, state.beacon))
 

@@ -30,7 +30,12 @@ from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.sources import create_inheritance_source
-from loom_mesh.migration.successor import add_replaced_runs, settle_adoption, withdraw_upgrade
+from loom_mesh.migration.successor import (
+    add_replaced_runs,
+    omit_unreachable_adoption,
+    settle_adoption,
+    withdraw_upgrade,
+)
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
@@ -48,7 +53,7 @@ def create_successor(directory: DataDirectory, arguments: argparse.Namespace) ->
         inheritance = create_inheritance_source(reader).derive_inheritance(epoch)
         if read_recorded_epoch(source) and not epoch:
             raise ValueError(f"{directory.path} lacks the finalized epochs of its run; migrate another node first")
-        successor = derive_genesis(source, inheritance, arguments, replaced)
+        successor = omit_unreachable_adoption(derive_genesis(source, inheritance, arguments, replaced), inheritance)
         assert successor.predecessor is not None
         check_recorded_epoch(source, epoch, arguments)
         learner = create_learner(successor.config, arguments.training_data, arguments.device)
