@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from loom_mesh.api.client import MeshClient
 from loom_mesh.api.http_client import fetch_json
 from loom_mesh.api.views import CreditsView
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain import result_proofs, transition
 from loom_mesh.chain.records import hash_public_key
 from loom_mesh.cli.main import main
@@ -49,7 +50,7 @@ def test_credits_warns_until_the_source_has_the_proof_of_each_member(create_stor
     state, proofs = chain.archive.rules.apply_late_proofs(chain.tip.state, ())[0], []
     for node_id, key in enumerate(chain.keys[:4]):
         assert main(["credits", str(chain.directory.path)]) == 0
-        assert f"{4 - node_id} of the last members have tasks without a proof" in capsys.readouterr().err
+        assert f"{4 - node_id} members have tasks without a proof" in capsys.readouterr().err
         group = state.assignments[0].find_group(node_id)
         results = {chain.genesis.run_id: {2: TaskResult(group, chain.updates[2][group].change_hash)}}
         proofs += iterate_late_proofs(state, key.public_key, results)
@@ -82,3 +83,11 @@ def test_observer_takes_the_late_proofs_of_every_source(create_stored_chain, sta
         while observer.advance_tip():
             pass
         assert (observer.get_status().phase, archive.read_late_proofs()) == ("finished", proofs)
+
+
+def test_credits_warns_of_the_open_tasks_of_a_former_member(create_stored_chain, capsys, monkeypatch):
+    chain, _ = finish_chain(create_stored_chain, monkeypatch)
+    state = replace(chain.tip.state, registry=chain.tip.state.registry[1:])
+    monkeypatch.setattr(LiveReader, "verify_state", lambda *_: state)
+    assert main(["credits", str(chain.directory.path)]) == 0
+    assert "4 members have tasks without a proof" in capsys.readouterr().err

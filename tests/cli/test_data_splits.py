@@ -71,6 +71,8 @@ def test_init_warns_of_a_split_in_a_directory_source(run_loom):
     ("pattern", "training_names", "excluded_names"),
     [
         ("*/*.jsonl", ["train/0.jsonl"], ["test/0.jsonl", "validation/0.jsonl"]),
+        ("*/*.jsonl", ["train/0.jsonl"], ["test_matched/0.jsonl", "validation_matched/0.jsonl"]),
+        ("*", ["train.jsonl"], ["dev-clean/0.jsonl"]),
         ("*/*.jsonl", ["main/0.jsonl"], ["test/0.jsonl"]),
         ("*/*/*.jsonl", ["train_sft/py/0.jsonl"], ["test_sft/py/0.jsonl"]),
         ("*/*", ["train/py/0.jsonl"], ["test/py/0.jsonl"]),

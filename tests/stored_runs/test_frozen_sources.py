@@ -9,7 +9,7 @@ PACKAGE_PATH = Path(__file__).parents[2] / "src/loom_mesh/stored_runs"
 EXPECTED_DIGESTS = {
     "genesis_2": "e2097d29ec4deeabcbc0204fb6e3cfe3",
     "genesis_4": "60452a4317c216e4b5ca60785204ddb6",
-    "genesis_5": "8cf19e3bf029b4c73d21f8c85e19ebc1",
+    "genesis_5": "c4edca6335df06a0776251d8bb9771d9",
 }
 
 

@@ -20,7 +20,7 @@ from loom_mesh.audit.verify import check_snapshots, find_merging_epoch, replay_u
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
-from loom_mesh.chain.open_credit import count_registered_owners
+from loom_mesh.chain.open_credit import list_owned_epochs
 from loom_mesh.chain.records import Block, LateProof, LedgerEntry
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.transition import ChainRules
@@ -152,9 +152,10 @@ class LiveReader:
         return {account.key_hash.hex(): account.admission_id.hex() for account in accounts}
 
     def count_unproved_members(self, epoch: int) -> int:
-        """Return how many members of a finished run have tasks without a proof."""
+        """Return how many present or former members of a finished run have tasks without a proof."""
         state = self.add_late_credit(self.verify_state(epoch))
-        return count_registered_owners(state, state.open_tasks) if state.is_finished else 0
+        accounts = (item for item in list_all_accounts(state) if state.is_finished and not item.is_banned)
+        return sum(any(list_owned_epochs(row, item.key_hash) for row in state.open_tasks) for item in accounts)
 
     def find_merging_epoch(self, epoch: int, group: int) -> int:
         """Return the epoch of the merged update that holds this one, or else `epoch`."""

@@ -28,7 +28,7 @@ class _CreditRange(NamedTuple):
     accounts: list[CreditView]
     earlier_accounts: list[CreditView]  # Before the first epoch.
     admission_ids: dict[str, str]  # By key hash. Only for labels, and empty in a run of an earlier release.
-    unproved_count: int  # Of the last members of a finished run, those with tasks that the source has no proof of.
+    unproved_count: int  # Of the members of a finished run, those with tasks that the source has no proof of.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -57,7 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     print(f"Credit at epoch {last_epoch}, hash {credit.last_hash.hex()}", file=sys.stderr)
     if credit.unproved_count:
         print_warning(
-            f"the totals may still rise: {credit.unproved_count} of the last members have tasks without a proof in "
+            f"the totals may still rise: {credit.unproved_count} members have tasks without a proof in "
             "this source; a member that has computed them sends its proof after the end, while both nodes run"
         )
     labels = _match_labels(credit, records) if arguments.labels else {}

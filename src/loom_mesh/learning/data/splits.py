@@ -31,8 +31,8 @@ def list_split_prefixes(input_paths: Sequence[Path]) -> list[list[str]]:
     """Return for each input the names of the directories that can name its split, from the outermost.
 
     A shell expands `corpus/*/*.jsonl`, so directories above an input count too. Projects also have names like `dev`.
-    Therefore a directory counts only beside a training split whose name is otherwise the same, or if it holds the input
-    and a split is its whole name.
+    Therefore a directory counts only beside `train` or a training split whose name is otherwise the same, or if it
+    holds the input and a split is its whole name.
     """
     paths = [Path(os.path.abspath(path)) for path in input_paths]  # A download cache links to files without names.
     common_parents = set(paths[0].parents) if paths else set()
@@ -45,16 +45,17 @@ def list_split_prefixes(input_paths: Sequence[Path]) -> list[list[str]]:
     def mask_split_name(path: Path) -> Path:
         return path.parent / _EVALUATION_NAME.sub("*", _TRAINING_NAME.sub("*", path.name))
 
-    split_patterns = {
-        mask_split_name(item) for path in paths for item in list_own_paths(path) if _TRAINING_NAME.search(item.name)
-    }
+    training_paths = {item for path in paths for item in list_own_paths(path) if _TRAINING_NAME.search(item.name)}
+    split_patterns = set(map(mask_split_name, training_paths))
+    split_parents = {item.parent for item in training_paths if _TRAINING_NAME.fullmatch(item.name.partition(".")[0])}
 
     def list_prefix(path: Path) -> list[str]:
         directory = path if path.is_dir() else path.parent
         return [
             item.name
             for item in list_own_paths(directory)
-            if mask_split_name(item) in split_patterns
+            if item.parent in split_parents
+            or mask_split_name(item) in split_patterns
             or (item == directory and (_EVALUATION_NAME.fullmatch(item.name) or _TRAINING_NAME.fullmatch(item.name)))
         ]
 
