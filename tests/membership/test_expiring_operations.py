@@ -10,6 +10,7 @@ from loom_mesh.chain.open_credit import (
     iterate_owned_tasks,
 )
 from loom_mesh.chain.records import FalseResult, Kind, LateProof, Presence, Topic
+from loom_mesh.chain.registry import MAX_PENDING_EPOCHS
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, decode_state
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.membership import pool
@@ -76,7 +77,7 @@ def test_evidence_outlasts_the_recent_epochs_in_a_large_mesh(era_epochs):
     accepted = [epoch for epoch, item in evidence.items() if chain.is_accepted(item)]
     assert accepted == list(range(23, 41))
     assert accepted == [
-        epoch for epoch, item in evidence.items() if not pool.is_expired_evidence(chain.state, item, 41)
+        epoch for epoch, item in evidence.items() if not pool.expires_before_block(chain.state, item, 41)
     ]
     assert len(chain.state.past_eras) <= 4
 
@@ -169,3 +170,24 @@ def test_leader_omits_a_false_result_that_expires_before_its_block(monkeypatch):
     membership = get_core(simulation, 0).membership
     assert evidence in membership.select_body(local.state.epoch + 1)
     assert evidence not in membership.select_body(local.state.epoch + 2)
+
+
+@pytest.mark.parametrize("is_newcomer", [True, False])
+def test_registration_outlasts_its_way_to_a_leader_and_its_wait_in_full_bodies(is_newcomer):
+    chain = ChainBuilder(32)
+    chain.append_block(chain.create_departure(3))
+    registration = chain.create_join("joiner") if is_newcomer else chain.create_presence(3)
+    for _ in range(RECENT_EPOCH_COUNT + MAX_PENDING_EPOCHS):
+        assert chain.is_accepted(registration)
+        assert not pool.expires_before_block(chain.state, registration, chain.state.epoch + 1)
+        chain.append_block()
+    assert not chain.is_accepted(registration)
+    assert pool.expires_before_block(chain.state, registration, chain.state.epoch + 1)
+
+
+def test_presence_from_before_a_departure_gets_no_longer_validity():
+    chain = ChainBuilder(32)
+    presence = chain.create_presence(3)
+    chain.append_block(chain.create_departure(3))
+    append_blocks(chain, RECENT_EPOCH_COUNT - 1)
+    assert not chain.is_accepted(presence)

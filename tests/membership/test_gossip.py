@@ -1,3 +1,4 @@
+import dataclasses
 import random
 import statistics
 from collections import Counter
@@ -8,13 +9,14 @@ from msgspec.structs import asdict, replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.broadcast_trees import Stream
-from loom_mesh.chain.records import Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
+from loom_mesh.chain.records import Attendance, Equivocation, Kind, PaceDeclaration, Presence, Profile, Topic
 from loom_mesh.chain.relay_tree import RelayTree
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.membership.pool import OperationPool
 from loom_mesh.membership.quotas import GUARANTEED_SHARE, TOTAL_QUOTA
 from loom_mesh.membership.routine_rate import READINESS_SHARE, TARGET_SHARE, RoutineRate, compute_routine_weight
+from loom_mesh.network.interface import Priority
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -251,3 +253,16 @@ def test_operation_that_waits_for_room_in_a_body_travels_once(monkeypatch):
         assert simulation.run_to_epoch(11)
     assert simulation.run_to_epoch(14) and counts.total() <= 1.4 * 24
     assert any(presence in block.entry.body for block in simulation.monitor.chain.values())
+
+
+def test_attendance_keeps_its_priority_after_a_body_of_other_operations(monkeypatch):
+    simulation = start_mesh()
+    core = get_core(simulation, 0)
+    gossip, priorities = core.membership._gossip, []
+    attendance = next(item for item in gossip._forwarded.values() if isinstance(item.operation, Attendance))
+    presence = dataclasses.replace(attendance, operation=create_presence(simulation, 0))
+    monkeypatch.setattr(gossip._outbox, "send_message", lambda *arguments, **_: priorities.append(arguments[3]))
+    gossip.handle_finalization(core.local, has_failed_round=False)
+    for item in (*[presence] * 16, attendance):
+        gossip._push_operation(dataclasses.replace(item, holders=set()), [1, 2])
+    assert priorities[-2:] == [Priority.GOSSIP, Priority.CONTROL]

@@ -6,7 +6,6 @@ from loom_mesh.chain import registry
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
 from loom_mesh.chain.records import Attendance, Departure, Join, Presence
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.machine import MAX_PRESENCE_LAG_EPOCHS, Membership
 from loom_mesh.network.budget import TrafficAccount
@@ -16,7 +15,6 @@ from loom_mesh.sync.streams import Stream
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
-from tests.membership.test_gossip import list_forwarded
 
 LONG_TASK_SECONDS = 120
 
@@ -137,23 +135,8 @@ def test_departure_and_join_are_final_in_the_next_long_epoch():
     assert set(get_state(simulation, 3).registry) == set(range(11)) - {3}
 
 
-def delay_proposals_without_attendance(monkeypatch, simulation, epoch):
-    """A failed view can be shorter than an attendance's way through a busy root. The other nodes' timers still run."""
-    propose_block = Consensus._propose_block
-
-    def propose_or_retry(consensus):
-        state, node_id, view = consensus.local.state, consensus.local.node_id, consensus.view
-        if state.epoch + 1 == epoch and 0 < view < VIEWS_PER_ROUND and state.assignments[0].get_leader(view) == node_id:
-            attendances = list_forwarded(simulation.hosts[node_id].process.core, Attendance)
-            if all(item.epoch <= state.attendance_epoch for item in attendances):
-                return consensus._timers.schedule("attendance", 0.1, consensus._propose_block)
-        return propose_block(consensus)
-
-    monkeypatch.setattr(Consensus, "_propose_block", propose_or_retry)
-
-
 @pytest.mark.parametrize("failed_view_count", [1, 2, 4])
-def test_block_after_failed_views_counts_heartbeats(monkeypatch, failed_view_count):
+def test_block_after_failed_views_counts_heartbeats(failed_view_count):
     def leads_no_earlier_epoch():
         """A block after a failed view takes the latest heartbeats, which would leave none for its successor."""
         *earlier, latest = simulation.monitor.latest_state.assignments
@@ -164,7 +147,6 @@ def test_block_after_failed_views_counts_heartbeats(monkeypatch, failed_view_cou
     assignment = simulation.monitor.latest_state.assignments[-1]
     for view in range(failed_view_count):
         simulation.stop_process(simulation.hosts[assignment.get_leader(view)])
-    delay_proposals_without_attendance(monkeypatch, simulation, assignment.epoch)
     get_state(simulation, assignment.epoch)
     entry = simulation.monitor.chain[assignment.epoch].entry
     assert entry.block.view >= min(failed_view_count, VIEWS_PER_ROUND)

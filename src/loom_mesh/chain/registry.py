@@ -35,6 +35,8 @@ from loom_mesh.crypto.signatures import SignatureScheme
 GROWTH_DIVISOR = 8
 EVICTION_DIVISOR = 16
 MAX_REGISTRY_SIZE = 2**15
+MAX_PENDING_EPOCHS = 12  # Relays hold an operation this long while it waits for room in a body.
+MAX_SMALL_REGISTRY_SIZE = 16  # In such a mesh they do not, and a repetition of the operation spreads instead.
 EXPIRY_MARGIN_EPOCHS = 128  # Beyond two eras, so that no draw, audit or credit period still names an expired account.
 
 
@@ -57,10 +59,21 @@ def verify_departure(verifier: Verifier, state: ChainState, departure: Departure
     return assignment is not None and verifier.verify_certificate(certificate, assignment.registry, 1)
 
 
+def count_join_epochs(state: ChainState) -> int:
+    """Return the validity of an operation that adds a node to the registry: its way to a leader, and its wait there."""
+    return RECENT_EPOCH_COUNT + (len(state.registry) > MAX_SMALL_REGISTRY_SIZE) * MAX_PENDING_EPOCHS
+
+
 def count_valid_epochs(state: ChainState, registration: Join | Presence) -> int:
-    """A registered node can name only an epoch that it knows, and must cancel its misses while its ledger is behind."""
-    is_registered = isinstance(registration, Presence) and registration.node_id not in state.removal_epochs
-    return RECENT_EPOCH_COUNT + is_registered * EVICTION_MISS_COUNT
+    """A registered node can name only an epoch that it knows, and must cancel its misses while its ledger is behind.
+
+    A Presence from before its node's removal expires early, since its replay would register a node that has stopped.
+    """
+    if isinstance(registration, Join):
+        return count_join_epochs(state)
+    if (removal_epoch := state.removal_epochs.get(registration.node_id)) is None:
+        return RECENT_EPOCH_COUNT + EVICTION_MISS_COUNT
+    return count_join_epochs(state) if registration.epoch >= removal_epoch else RECENT_EPOCH_COUNT
 
 
 class RegistryEditor:

@@ -31,13 +31,14 @@ from loom_mesh.chain.records import (
     QuorumOperation,
     Receipt,
 )
+from loom_mesh.chain.registry import MAX_PENDING_EPOCHS
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
     SHORT_OPERATION_BYTES,
     OperationPool,
+    expires_before_block,
     get_subject,
-    is_expired_evidence,
     is_expiring,
     is_worth_clearing,
     measure_coverage,
@@ -63,8 +64,9 @@ from loom_mesh.overlay.neighbors import Neighbors
 from loom_mesh.overlay.timers import Timers
 
 MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same receipt. The rest follows in a smaller one.
-MAX_PENDING_EPOCHS = 12
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
+# Per epoch, the pushes of short urgent operations that precede parts. Presences and removals have this much each.
+PRIORITY_ALLOWANCE_BYTES = 1000
 UPLOAD_FACTOR = 1.35  # Pushes and replies end at this multiple of one body for each planned child.
 REQUEST_TIMEOUT_HOPS = 4
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
@@ -128,6 +130,7 @@ class OperationGossip:
         self._scheme = FailureCounter(local.rules.scheme)
         self._pending: _Pending | None = None  # Computed on demand.
         self._quotas, self._uploaded_bytes = Quotas(local.plan.body_bytes), 0
+        self._priority_bytes: Counter[bool] = Counter()  # By whether they are for a `RemovalOperation`.
         self._forgers: set[bytes] = set()  # Of this epoch: a relay may have verified under an earlier admission key.
         self._offers: dict[int, dict[bytes, None]] = {}  # The announced ids that this node lacks, by peer.
         self._refused_offers: dict[int, dict[bytes, None]] = {}  # Those whose request the budget has refused.
@@ -157,6 +160,7 @@ class OperationGossip:
         self._waiting.handle_finalization()
         self._uploaded_bytes = self._routine_bytes = self._surplus_request_count = 0
         self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
+        self._priority_bytes.clear()
         self._forgers.clear()
         self._offer_counts.clear()
         self._reordering_counts.clear()
@@ -225,7 +229,7 @@ class OperationGossip:
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
         spread += self._list_named_operations()  # Their block may have failed.
-        spread = [operation for operation in spread if not is_expired_evidence(state, operation, epoch)]
+        spread = [operation for operation in spread if not expires_before_block(state, operation, epoch)]
         inline_bytes = compute_inline_bytes(self._local.plan, len(state.registry), has_attendance=must_inline)
         return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
 
@@ -398,11 +402,15 @@ class OperationGossip:
 
     def _push_operation(self, item: _Forwarded, node_ids: Iterable[int], is_suspect: bool = False) -> None:
         """`is_suspect`: it cancels this node's own misses. A few short urgent ones pass an uplink that votes fill."""
-        is_light = item.byte_count <= SHORT_OPERATION_BYTES and self._uploaded_bytes < self._local.plan.body_bytes
-        priority = Priority.CONTROL if item.is_urgent and is_light else Priority.GOSSIP
         receivers, message = [node for node in node_ids if node not in item.holders], OperationPush(item.operation)
         item.holders.update(receivers)
-        self._uploaded_bytes += len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count)
+        byte_count, priority = len(receivers) * (DATAGRAM_OVERHEAD_BYTES + item.byte_count), Priority.GOSSIP
+        self._uploaded_bytes += byte_count
+        is_removal = isinstance(item.operation, RemovalOperation)
+        is_eligible = item.is_urgent and item.byte_count <= SHORT_OPERATION_BYTES
+        if is_eligible and self._priority_bytes[is_removal] < PRIORITY_ALLOWANCE_BYTES:
+            self._priority_bytes[is_removal] += byte_count
+            priority = Priority.CONTROL
         self._outbox.send_message(
             receivers,
             message,

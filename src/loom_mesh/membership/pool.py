@@ -80,8 +80,10 @@ def is_expiring(state: ChainState, operation: Operation) -> bool:
     return operation.epoch + count_valid_epochs(state, operation) < state.epoch + MIN_REMAINING_EPOCHS
 
 
-def is_expired_evidence(state: ChainState, operation: Operation, block_epoch: int) -> bool:
-    """A leader selects a body from a state that is several blocks older, in which such evidence still applies."""
+def expires_before_block(state: ChainState, operation: Operation, block_epoch: int) -> bool:
+    """A leader selects a body from a state that is several blocks older, in which such an operation still applies."""
+    if isinstance(operation, Join | Presence):
+        return operation.epoch + count_valid_epochs(state, operation) < block_epoch
     return (
         isinstance(operation, FalseResult)
         and operation.attestation.topic.epoch + count_evidence_epochs(state) < block_epoch
