@@ -1,5 +1,7 @@
 """In long periods, the members that train behind share one receipt, and the others do not wait for it."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from loom_mesh.chain import credit
@@ -9,6 +11,9 @@ from loom_mesh.membership import pool
 from loom_mesh.membership.claims import ClaimCollector, list_collectors
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+from tests.chain.conftest import ChainBuilder
+from tests.chain.test_credit_and_bans import create_receipt, sign_tally
+from tests.chain.test_result_proofs import append_blocks
 
 PERIOD_EPOCHS = 16  # The only group's first period ends with this epoch.
 NODE_COUNT = 10
@@ -79,7 +84,7 @@ def test_members_with_different_backlogs_share_one_further_receipt(simulation):
     assert not list_operations(simulation, LateProof)
 
 
-def test_task_that_is_finished_in_time_is_credited_within_the_promised_delay(simulation, request):
+def test_task_that_is_finished_in_time_is_credited_within_the_promised_delay(simulation):
     """The delay is `count_credit_delay_epochs`, which is 39 among 4,000 nodes."""
     assert simulation.run_to_epoch(6)
     host = simulation.hosts[-1]
@@ -91,8 +96,6 @@ def test_task_that_is_finished_in_time_is_credited_within_the_promised_delay(sim
     chain = simulation.monitor.chain
     epoch = min(epoch for epoch, block in chain.items() if (1, host.index) in iterate_credited_updates(block.state))
     max_delay_epochs = credit.count_credit_delay_epochs(chain[1].state.assignments[0])
-    reason = "a member that falls behind waits for the late attempt, also with its earlier tasks"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert epoch - 1 <= max_delay_epochs
 
 
@@ -106,3 +109,30 @@ def test_member_that_keeps_pace_and_is_omitted_does_not_wait_for_the_late_attemp
     member = drop_claims(simulation, monkeypatch, max_count=1000)
     assert simulation.run_to_epoch(PERIOD_EPOCHS + 2 * ATTEMPT_EPOCHS)
     assert ATTEMPT_EPOCHS < find_credit_delays(simulation)[member] <= 2 * ATTEMPT_EPOCHS
+
+
+@pytest.mark.parametrize("newcomer_count", [0, 4, 15])
+def test_oldest_task_of_4000_nodes_waits_at_most_39_epochs(newcomer_count):
+    """Among 4,000 real nodes, 98% of the first receipts were final within nine blocks of their last claims."""
+    era = SimpleNamespace(group_count=64, candidate_count=4000)
+    assignment = SimpleNamespace(era=era, groups=[range(63 + newcomer_count)])
+    last_claim_offset = credit.count_claim_epochs(63 + newcomer_count) - 1
+    assert credit.count_period_epochs(assignment) - 1 + last_claim_offset + 9 <= 39
+    assert credit.count_credit_delay_epochs(assignment) == 39
+
+
+def test_receipt_of_the_last_attempt_can_take_another_attempt_to_reach_its_block(simulation):
+    chain = ChainBuilder(NODE_COUNT, group_count=1, era_epochs=256)
+    append_blocks(chain, PERIOD_EPOCHS + (credit.MAX_ATTEMPT_COUNT + 1) * ATTEMPT_EPOCHS - 2)
+    period = chain.state.credit_periods[0]
+    assert period.last_epoch == PERIOD_EPOCHS
+    assert chain.append_block(create_receipt(chain, period, 1)).credits[period.members[0]] == PERIOD_EPOCHS
+
+
+def test_receipt_that_completes_two_members_has_the_priority_of_a_first_one(simulation):
+    chain = ChainBuilder(NODE_COUNT, group_count=1, era_epochs=256)
+    append_blocks(chain, PERIOD_EPOCHS)
+    (period,) = chain.state.credit_periods
+    tally = credit.create_tally(period, dict.fromkeys(range(2), period.epoch_mask >> 1))
+    state = chain.append_block(sign_tally(chain, period, tally))
+    assert [pool._is_minor_receipt(state, create_receipt(chain, period, mask)) for mask in (1, 3)] == [True, False]

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, decode_mask, encode_mask, select_members
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES, create_commitment_salt, hash_update_key
-from loom_mesh.chain.epoch_records import Assignment, MergedEpoch
+from loom_mesh.chain.epoch_records import Assignment, Era, MergedEpoch
 from loom_mesh.chain.records import (
     MAX_PERIOD_EPOCHS,
     MAX_TALLY_LENGTH,
@@ -43,14 +43,18 @@ from loom_mesh.crypto.schnorr import (
 RECEIPTS_PER_BLOCK = 2
 RECEIPTS_PER_IDLE_BLOCK = 4
 CLAIMS_PER_EPOCH = 16  # A larger group spreads its claims over several epochs.
+USUAL_CLAIM_EPOCHS = 4  # Of a group of 64. Its newcomers add an epoch only once they can fill one.
 RECEIPT_DELAY_EPOCHS = 3  # From the last claim to the block with the receipt.
+# Among thousands of nodes a receipt needs this much longer, so the longest periods are shorter by as much.
+MAX_SPREAD_EPOCHS = 5
+MAX_SMALL_PERIOD_EPOCHS = 3  # Credit then takes at most five epochs among `CLAIMS_PER_EPOCH` nodes, in any groups.
 MAX_ATTEMPT_COUNT = 5  # Each attempt has other collectors.
 PROOF_ATTEMPT = 2  # From this attempt on, members also submit a `LateProof`.
 MAX_OMITTED_EPOCHS = 8  # A period reaches back over this many epochs whose updates their blocks omitted.
 
 
 def count_claim_epochs(member_count: int) -> int:
-    return math.ceil(member_count / CLAIMS_PER_EPOCH)
+    return min(math.ceil(member_count / CLAIMS_PER_EPOCH), max(USUAL_CLAIM_EPOCHS, member_count // CLAIMS_PER_EPOCH))
 
 
 def count_attempt_epochs(period: CreditPeriod) -> int:
@@ -62,11 +66,19 @@ def locate_attempt(period: CreditPeriod, epoch: int) -> tuple[int, int]:
     return divmod(epoch - period.claim_epoch, count_attempt_epochs(period))
 
 
+def _plan_period_epochs(era: Era) -> tuple[int, int]:
+    """Return the epochs of a period, and those that its receipt may take beyond `RECEIPT_DELAY_EPOCHS`."""
+    epoch_count = math.ceil(max(era.group_count / RECEIPTS_PER_BLOCK, era.candidate_count / CLAIMS_PER_EPOCH))
+    if era.candidate_count <= CLAIMS_PER_EPOCH:
+        return min(epoch_count, MAX_SMALL_PERIOD_EPOCHS), 0
+    max_count = MAX_PERIOD_EPOCHS - MAX_OMITTED_EPOCHS
+    period_epochs = min(epoch_count, max_count - MAX_SPREAD_EPOCHS)
+    return period_epochs, min(epoch_count, max_count) - period_epochs
+
+
 def count_period_epochs(assignment: Assignment) -> int:
     """Long periods save bytes in every block. A small mesh can afford prompt credit instead."""
-    era = assignment.era
-    epoch_count = math.ceil(max(era.group_count / RECEIPTS_PER_BLOCK, era.candidate_count / CLAIMS_PER_EPOCH))
-    return min(epoch_count, MAX_PERIOD_EPOCHS - MAX_OMITTED_EPOCHS)
+    return _plan_period_epochs(assignment.era)[0]
 
 
 def find_late_attempt(state: ChainState, period: CreditPeriod) -> int:
@@ -83,11 +95,14 @@ def find_late_attempt(state: ChainState, period: CreditPeriod) -> int:
 def count_credit_delay_epochs(assignment: Assignment) -> int:
     """Return the most epochs from a task of `assignment` to its credit, if the first attempt succeeds."""
     claim_epoch_count = count_claim_epochs(max(map(len, assignment.groups)))
-    return count_period_epochs(assignment) + claim_epoch_count + RECEIPT_DELAY_EPOCHS
+    _, spread_epochs = _plan_period_epochs(assignment.era)
+    return count_period_epochs(assignment) + claim_epoch_count + RECEIPT_DELAY_EPOCHS + spread_epochs
 
 
 def is_expired(period: CreditPeriod, epoch: int) -> bool:
-    return locate_attempt(period, epoch)[0] >= MAX_ATTEMPT_COUNT
+    """A period with a late attempt outlasts its claims, so that their receipts have time to spread and to wait."""
+    is_long = len(period.epochs) >= count_attempt_epochs(period)
+    return locate_attempt(period, epoch)[0] >= MAX_ATTEMPT_COUNT + is_long
 
 
 def list_creditable_epochs(state: ChainState, period: CreditPeriod, node_id: int | None) -> list[int]:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.credit import (
+    MAX_ATTEMPT_COUNT,
     count_claim_epochs,
     create_missing_commitments,
     create_tally,
@@ -97,7 +98,7 @@ class DueClaim(NamedTuple):
 
 
 class Claimant:
-    """A member that keeps pace claims in every attempt. The others wait for the late attempt, and share its receipt."""
+    """A member that keeps pace claims in every attempt. Later results share the receipt of the late attempt."""
 
     def __init__(self) -> None:
         # Both by last epoch.
@@ -127,7 +128,8 @@ class Claimant:
     ) -> Iterator[DueClaim]:
         """Yield each claim once per attempt, and again when a late result adds to it.
 
-        Each further claim costs a receipt, so a member that `is_training` first finishes the tasks of the period.
+        Each further claim costs a receipt. So a member that `is_training` behind claims what it has for the first
+        receipt, and the rest once it has finished the tasks of the period.
         `list_pending_periods` includes the receipts and proofs that are on their way to a block.
         """
         state, periods = local.state, _list_own_periods(local)
@@ -137,8 +139,9 @@ class Claimant:
             index, (attempt, offset) = period.members.index(local.node_id), locate_attempt(period, state.epoch)
             hashes, mask = _select_hashes(period, results)
             claim_epoch_count, late_attempt = count_claim_epochs(len(period.members)), find_late_attempt(state, period)
-            is_due = offset >= (own_offset := index % claim_epoch_count)
-            is_due &= not is_training or max(results, default=0) >= last_epoch
+            is_due = offset >= (own_offset := index % claim_epoch_count) and attempt < MAX_ATTEMPT_COUNT
+            if is_training and max(results, default=0) < last_epoch:
+                is_due &= attempt == 0 and offset < claim_epoch_count and last_epoch not in self._sent
             if not (is_due and mask & ~period.credited[index]) or self._sent.get(last_epoch) == (attempt, mask):
                 continue
             if is_in_time := attempt == 0 and offset <= max(own_offset, claim_epoch_count - 2):

@@ -46,7 +46,7 @@ MAX_URGENT_PRESENCE_COUNT = 4  # Those of the nodes closest to eviction precede 
 MIN_URGENT_PROOF_COUNT, NODES_PER_URGENT_PROOF = 2, 1000
 NODES_PER_URGENT_JOIN = 1300  # One join per so many nodes, and at least one, precedes receipts: a quarter of a body.
 MIN_REMAINING_EPOCHS = 4  # An older registration could expire before its block, and so take room in every body.
-MIN_RECEIPT_MEMBER_COUNT = 2  # A further receipt of a period waits unless it adds as many updates as these compute.
+MIN_RECEIPT_MEMBER_COUNT = 2  # A further receipt waits unless it completes so many members, or adds as many updates.
 ARRAY_HEADER_BYTES = 5
 SHORT_OPERATION_BYTES = 128
 # Operations that keep the quorum alive come first, and those that can wait for a later block last.
@@ -173,7 +173,11 @@ def _is_minor_receipt(state: ChainState, operation: Operation) -> bool:
     period = find_period(state.credit_periods, operation.group, operation.last_epoch)
     if period is None or not period.key:
         return False
-    added_count = sum(map(int.bit_count, add_tally(period, operation))) - sum(map(int.bit_count, period.credited))
+    added_count = sum(
+        (mask if mask == period.epoch_mask else mask ^ previous_mask).bit_count()
+        for previous_mask, mask in zip(period.credited, add_tally(period, operation), strict=True)
+        if mask != previous_mask
+    )
     return added_count < MIN_RECEIPT_MEMBER_COUNT * len(period.epochs)
 
 
