@@ -1,10 +1,12 @@
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.chain import credit
 from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
 from loom_mesh.chain.records import LateProof, list_merged_groups
 from loom_mesh.membership import pool
+from loom_mesh.membership.claims import list_collectors
 from loom_mesh.membership.machine import Membership
 from loom_mesh.membership.routine_rate import RoutineRate
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -102,11 +104,20 @@ def measure_delay_after_leaders_crash(seed):
     return max(delays.values())
 
 
-def test_credit_arrives_within_five_epochs_although_leaders_crash(request):
-    delays = list(map(measure_delay_after_leaders_crash, range(4)))  # About a third of the seeds keep the bound.
-    reason = "the block after a failed view lacks the receipts"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert max(delays) <= 5
+def test_credit_arrives_within_five_epochs_although_leaders_crash():
+    assert max(map(measure_delay_after_leaders_crash, range(4))) <= 5
+
+
+def test_credit_arrives_within_five_epochs_although_both_collectors_crash():
+    simulation = start_mesh({}, node_count=16)
+    state = simulation.monitor.latest_state
+    period = replace(state.credit_periods[-1], last_epoch=(epoch := state.epoch + 2))
+    collectors = list_collectors(state, period, 0)
+    for node_id in collectors:
+        simulation.stop_process(simulation.hosts[node_id])
+    assert simulation.run_to_epoch(epoch + 5)
+    credited = set(iterate_credited_updates(simulation.monitor.chain[epoch + 5].state))
+    assert all((epoch, node_id) in credited for node_id in period.members if node_id not in collectors)
 
 
 def restart_first_host(simulation):

@@ -28,10 +28,12 @@ from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.chain.task_sizes import count_pacing_members
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.crypto.keys import derive_update_key
+from loom_mesh.membership.pool import needs_prompt_credit
 from loom_mesh.network.messages import CLAIM_PROOF_BYTES, Claim
 from loom_mesh.overlay.local_state import LocalState
 
 COLLECTOR_COUNT = 2
+PROMPT_RETRY_EPOCHS = 2  # In a small mesh, the second attempt starts this early if no receipt is spreading.
 
 
 class TaskResult(NamedTuple):
@@ -142,11 +144,13 @@ class Claimant:
             is_due = offset >= (own_offset := index % claim_epoch_count) and attempt < MAX_ATTEMPT_COUNT
             if is_training and max(results, default=0) < last_epoch:
                 is_due &= attempt == 0 and offset < claim_epoch_count and last_epoch not in self._sent
+            is_early_retry = attempt == 0 and offset >= PROMPT_RETRY_EPOCHS and needs_prompt_credit(state)
+            attempt += is_early_retry
             if not (is_due and mask & ~period.credited[index]) or self._sent.get(last_epoch) == (attempt, mask):
                 continue
             if is_in_time := attempt == 0 and offset <= max(own_offset, claim_epoch_count - 2):
                 self._prompt_masks[last_epoch] = mask
-            elif late_attempt:
+            elif late_attempt or is_early_retry:
                 pending = find_period(list_pending_periods(), period.group, last_epoch) or period
                 is_deferred = pending.key and attempt < late_attempt and not self._is_prompt(period, results)
                 if is_deferred or not mask & ~pending.credited[index]:

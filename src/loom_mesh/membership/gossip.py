@@ -19,7 +19,7 @@ import msgspec
 
 from loom_mesh.chain.absence import can_count_misses
 from loom_mesh.chain.broadcast_trees import Stream
-from loom_mesh.chain.credit import RECEIPT_DELAY_EPOCHS
+from loom_mesh.chain.credit import RECEIPT_DELAY_EPOCHS, find_period
 from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
@@ -35,6 +35,7 @@ from loom_mesh.chain.registry import MAX_PENDING_EPOCHS
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.signatures import FailureCounter
 from loom_mesh.membership.pool import (
+    ARRAY_HEADER_BYTES,
     SHORT_OPERATION_BYTES,
     OperationPool,
     expires_before_block,
@@ -110,7 +111,8 @@ def _is_overdue_receipt(state: ChainState, operation: Operation) -> bool:
     """A small mesh promises prompt credit, so a late receipt does not wait until it has spread."""
     if not (isinstance(operation, Receipt) and needs_prompt_credit(state)):
         return False
-    return state.epoch >= operation.last_epoch + RECEIPT_DELAY_EPOCHS
+    period = find_period(state.credit_periods, operation.group, operation.last_epoch)
+    return period is not None and state.epoch >= period.first_epoch + RECEIPT_DELAY_EPOCHS
 
 
 class OperationGossip:
@@ -231,7 +233,18 @@ class OperationGossip:
         spread += self._list_named_operations()  # Their block may have failed.
         spread = [operation for operation in spread if not expires_before_block(state, operation, epoch)]
         inline_bytes = compute_inline_bytes(self._local.plan, len(state.registry), has_attendance=must_inline)
-        return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
+        body = pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
+        return body + self._select_inline_backlog(state, epoch, body) if must_inline else body
+
+    def _select_inline_backlog(self, state: ChainState, epoch: int, body: Body) -> Body:
+        """Fill an inline `body` up to the size that any outline may have, so that the longest ones do not grow."""
+        rules, plan, pool = self._local.rules, self._local.plan, OperationPool()
+        max_bytes = min(plan.body_bytes, compute_inline_bytes(plan, len(state.registry), has_attendance=False))
+        for operation_id, item in self._forwarded.items():
+            if not (item.is_urgent or expires_before_block(state, item.operation, epoch)):
+                pool.add_operation(operation_id, item.operation)
+        free_bytes = max_bytes - len(msgspec.msgpack.encode(body)) - ARRAY_HEADER_BYTES
+        return pool.select_body(rules, rules.apply_bodies(state, [body]), inline_bytes=free_bytes)
 
     def select_held_operations(self, state: ChainState) -> Body:
         """Return the body of the quorum's operations that this node would select once they had all spread."""

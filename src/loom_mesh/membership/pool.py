@@ -13,7 +13,14 @@ from msgspec.structs import replace
 
 from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, can_count_misses, find_cancelled_misses
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask
-from loom_mesh.chain.credit import add_tally, count_listed_updates, count_period_epochs, find_period
+from loom_mesh.chain.credit import (
+    CLAIMS_PER_EPOCH,
+    MAX_SMALL_PERIOD_EPOCHS,
+    add_tally,
+    count_listed_updates,
+    count_period_epochs,
+    find_period,
+)
 from loom_mesh.chain.evidence import count_evidence_epochs
 from loom_mesh.chain.operations import StateEditor
 from loom_mesh.chain.records import (
@@ -103,7 +110,9 @@ def is_worth_clearing(state: ChainState, editor: StateEditor, attendance: Attend
 
 def needs_prompt_credit(state: ChainState) -> bool:
     """The epochs of a mesh this small can be shorter than a receipt's way through the busy roots, so none may wait."""
-    return count_period_epochs(state.assignments[0]) == 1
+    assignment = state.assignments[0]
+    is_small = assignment.era.candidate_count <= CLAIMS_PER_EPOCH
+    return is_small and count_period_epochs(assignment) <= MAX_SMALL_PERIOD_EPOCHS
 
 
 def merge_departures(
