@@ -11,7 +11,8 @@ from loom_mesh.chain.departures import MIN_REGISTRY_SIZE, DepartureResult, selec
 from loom_mesh.chain.records import (
     Departure,
 )
-from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
+from loom_mesh.chain.registry import count_join_epochs
+from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.membership.registration import (
     create_departure,
@@ -71,7 +72,7 @@ class Leaver:
     def record_registration(self, state: ChainState) -> None:
         """This node has signed a Join or a Presence on `state`."""
         if state.find_node_id(self._local.key.transport_key) not in state.registry:
-            self._join_expiry_epoch = state.epoch + RECENT_EPOCH_COUNT
+            self._join_expiry_epoch = state.epoch + count_join_epochs(state)
 
     def record_intent(self, transport_key: bytes, is_leaving: bool) -> None:
         """A peer has reported whether it leaves."""
