@@ -104,6 +104,7 @@ def measure_delay_after_leaders_crash(seed):
     return max(delays.values())
 
 
+@pytest.mark.slow
 def test_credit_arrives_within_five_epochs_although_leaders_crash():
     assert max(map(measure_delay_after_leaders_crash, range(4))) <= 5
 
