@@ -337,3 +337,19 @@ def test_migration_withdraws_an_adoption_after_the_end_of_training(create_stored
         chain.append_epoch(contributors=[()], body=tuple(map(chain.create_receipt, chain.tip.state.credit_periods)))
     assert "Withdrawn" in migrate_chain(run_loom, chain).stdout
     np.testing.assert_equal(read_first_weights(chain.directory), dict(chain.learner.get_weights(chain.tip.checkpoint)))
+
+
+@pytest.mark.parametrize("field", ["block_hash", "credit", "accounts"])
+def test_follower_refuses_an_inheritance_that_contradicts_its_store(stored_chain, run_loom, continue_chain, field):
+    offline = DataDirectory(shutil.copytree(stored_chain.directory.path, Path("offline")))
+    genesis = continue_chain(stored_chain).genesis
+    account, *others = (link := genesis.predecessor).accounts
+    changes = {
+        "block_hash": {"block_hash": bytes(32)},
+        "credit": {"accounts": (replace(account, credit=account.credit + 1000), *others)},
+        "accounts": {"accounts": tuple(others)},
+    }
+    write_json(Path("edited.json"), replace(genesis, predecessor=replace(link, **changes[field])))
+    result = run_loom("migrate --device numpy offline --genesis edited.json")
+    assert result.exit_status != 0 and "contradicts the stored run" in result.stderr
+    assert read_genesis(offline).predecessor is None

@@ -15,7 +15,7 @@ from loom_mesh.chain.genesis import (
     create_default_inheritance,
     create_genesis,
 )
-from loom_mesh.chain.open_credit import iterate_owned_tasks
+from loom_mesh.chain.open_credit import iterate_owned_tasks, list_owned_epochs
 from loom_mesh.chain.planner import PlanError
 from loom_mesh.chain.reachability import is_public
 from loom_mesh.chain.records import AdoptWeights, ChangeTraining, Identity, NodeAddress, Profile, Steering, Upgrade
@@ -160,6 +160,25 @@ def preserves_later_state(successor: Genesis, later: Predecessor) -> bool:
         and inherited.steering_count == later.state.steering_count
         and successor.predecessor.adoption is None
     )
+
+
+def explain_contradiction(claimed: Predecessor, stored: Predecessor) -> str | None:
+    """Compare two inheritances of one epoch. Either may have late proofs of tasks that the other lists as open."""
+    if claimed.block_hash != stored.block_hash:
+        return f"it continues block {claimed.block_hash.hex()}, expected {stored.block_hash.hex()}"
+    claimed_accounts = {account.key_hash: account for account in claimed.accounts}
+    if len(claimed.accounts) != len(stored.accounts):
+        return f"it has {len(claimed.accounts)} accounts, expected {len(stored.accounts)}"
+    for expected in stored.accounts:
+        account = claimed_accounts.get(key_hash := expected.key_hash)
+        if account is None or account.is_banned != expected.is_banned:
+            return f"it omits key {key_hash.hex()}, or changes its ban"
+        open_tasks = (stored if account.credit > expected.credit else claimed).state.open_tasks
+        if (difference := abs(account.credit - expected.credit)) and difference > sum(
+            len(list_owned_epochs(row, key_hash)) for row in open_tasks
+        ):
+            return f"key {key_hash.hex()} has credit={account.credit}, expected {expected.credit}"
+    return None
 
 
 def has_same_content(first: DataConfig, second: DataConfig) -> bool:

@@ -6,7 +6,7 @@ import contextlib
 from loom_mesh.api.loss_baseline import BASELINE_KEY, LossBaseline
 from loom_mesh.audit.learner_setup import create_learner
 from loom_mesh.chain.checkpoints import compute_weights_root
-from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.genesis import Genesis, Predecessor
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.cli.formatting import create_progress_bar
 from loom_mesh.cli.migration.settings import find_inherited_loss
@@ -18,7 +18,7 @@ from loom_mesh.learning.data.urls import redact_url
 from loom_mesh.learning.interface import Checkpoint
 from loom_mesh.learning.learner import SketchLearner
 from loom_mesh.migration.sources import create_inheritance_source
-from loom_mesh.migration.successor import preserves_later_state
+from loom_mesh.migration.successor import explain_contradiction, preserves_later_state
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.recorded_epoch import read_recorded_epoch
 from loom_mesh.storage.archive import Archive
@@ -38,6 +38,7 @@ def follow_successor(directory: DataDirectory, successor: Genesis, arguments: ar
     learner = create_learner(successor.config, arguments.training_data, arguments.device)
     checkpoint, lowest_loss = None, None
     if read_run_id(source) == predecessor.run_id:
+        _check_inheritance(source, predecessor, location)
         checkpoint, lowest_loss = load_inherited_weights(source, successor, learner, get_replay_options(arguments))
     if checkpoint and compute_weights_root(learner, checkpoint, successor.plan.chunk_bytes) != predecessor.weights_root:
         raise ChainError(predecessor.epoch, f"{location} starts from other weights than this epoch's")
@@ -61,6 +62,17 @@ def load_inherited_weights(
         if not (predecessor.lowest_loss or predecessor.adoption):
             lowest_loss = find_inherited_loss(source, run.derive_inheritance(predecessor.epoch), successor.config)
     return checkpoint, lowest_loss
+
+
+def _check_inheritance(source: DataDirectory, predecessor: Predecessor, location: str) -> None:
+    """A store that lacks the continued epoch contradicts nothing."""
+    reason = None
+    with contextlib.suppress(*_STORE_ERRORS), open_stored_run(source) as reader:
+        if reader.read_latest_epoch() >= predecessor.epoch:
+            stored = create_inheritance_source(reader).derive_inheritance(predecessor.epoch).predecessor
+            reason = explain_contradiction(predecessor, stored)
+    if reason:
+        raise ChainError(predecessor.epoch, f"{location} contradicts the stored run: {reason}")
 
 
 def store_lowest_loss(directory: DataDirectory, successor: Genesis, lowest_loss: float | None) -> None:
