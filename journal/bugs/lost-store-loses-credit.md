@@ -1,19 +1,25 @@
-# A node that loses its store loses its unproved credit
+# A node that lost its store lost its unproved credit
 
-**Found by** independent testers: 2 to 6 credits at each of 13 real nodes. **This bug is open.**
+**Found by** independent testers: 2 to 6 credits at each of 13 real nodes.
 
-**Cause.** Only a task's result proves it. The store holds the only copy that belongs to this node, and the only record of which tasks it ran. Partners know the same results, but giving them out would credit copiers.
+**Cause.** Only a task's result proves it, and the store held the only copy that belongs to this node. Partners know the same results, but giving them out would credit copiers.
 
-**Attempt.** The returning node replays its open tasks and proves them (`experiments/lost_store_replay.py`). Five simulated nodes, a return after 30 epochs, and replays that take no time:
+After the loss, a node that ran a task equals one that did not, unless something has left it in between. So either each task costs a message, or the node computes it again.
 
-| Crash at epoch | Outcome |
+| Option | Outcome |
 |---|---|
-| 10 | The old weights were rebuilt 60 epochs after the return. 28 replays prove 19 tasks, of which the node had run 3 |
-| 40 | The tasks expired while it had only the first 13 deltas |
-| 300 | The tasks expired |
+| The returning node replays its open tasks (`experiments/lost_store_replay.py`) | Five simulated nodes, a return after 30 epochs, replays that take no time. After a crash at epoch 10, 28 replays proved 19 tasks, of which it had run 3. After one at 40 or 300, the tasks expired before it had their bases |
+| Its vote on the result counts as the proof | A copier can sign a digest that it has seen |
+| A tag of 8 bytes in that vote | Late members and newcomers cast none |
+| A neighbor holds each proof, and submits it once it is overdue | Each crash would put about 2.5 proofs, 225 bytes, into bodies that churn already fills (calculated) |
+| **A neighbor holds each proof, and submits it once the owner has a new recovery nonce** | Chosen. Only a lost store or vote log costs bytes of a body |
 
-So the base arrives too late, and otherwise the node is credited mostly for tasks that it missed. Real replays would also take up to 64 epochs.
+**Fix.** After each task a node sends its proof over a path that is open anyway, preferably to a parent in the exchange. Two holders alternate, and a proof covers the earlier tasks
+of its row, so one failed or hostile holder costs only the last task of a row. A holder stores the proofs with its next transaction, and drops them once they are credited.
+A leaver passes on those of absent owners. A finished run has no registrations, so there the holders add their proofs 16 epochs after the end. In a successor they read them from the retired store.
 
-**Not tried.** Each node could deposit every proof with a neighbor, which returns it after a loss. That takes a datagram per node and epoch, and fails if the neighbor has left or is hostile.
+**Cost.** One datagram of about 125 bytes per task, sent and on average received: 0.3% of the stand-in's cap (calculated). The budget can refuse it, and the next one then covers that task.
 
-**Test.** The expected failure `test_node_that_returns_without_its_store_gets_all_credit`.
+**Limits.** A proof that has not left the machine at the crash is lost; that took 1.2 s on the stand-in's uplink (simulated). So is one whose holder has lost its store too, or stays away.
+
+**Tests.** `tests/membership/test_proof_deposits.py`.

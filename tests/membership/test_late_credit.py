@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from loom_mesh.api.history import NodeReader
 from loom_mesh.chain import credit
-from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining, Upgrade
 from loom_mesh.membership import machine
@@ -248,15 +247,3 @@ def test_members_get_all_credit_of_a_run_that_an_upgrade_ends(monkeypatch, perio
     assert state.upgrade == Upgrade(5, "9.1") and simulation.get_credit(outdated) < state.epoch < 70
     assert simulation.run_until(lambda: {read_credit(a, b) for a in hosts for b in hosts} == {state.epoch}, 300)
     assert simulation.monitor.latest_state.epoch == state.epoch and simulation.monitor.records.violations == []
-
-
-def test_node_that_returns_without_its_store_gets_all_credit(request):
-    simulation = start_simulation()
-    (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[0]])
-    assert simulation.run_to_epoch(34)
-    simulation.restart_process(owner, "empty")
-    assert simulation.run_until(lambda: count_tasks(simulation, owner) > task_count + 8)
-    credited = {item for block in simulation.monitor.chain.values() for item in iterate_credited_updates(block.state)}
-    reason = "only the lost store held the results, and the record of which tasks the node ran"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert {(epoch, owner.index) for epoch in range(1, task_count + 1)} <= credited

@@ -15,6 +15,7 @@ from loom_mesh.chain.records import (
     EpochMask,
     Index,
     InvitationProof,
+    KeyHash,
     Kind,
     LateProof,
     Operation,
@@ -22,6 +23,7 @@ from loom_mesh.chain.records import (
     OptionalSignature,
     PublicKey,
     Record,
+    SchnorrSignature,
     Signature,
     Topic,
 )
@@ -144,6 +146,15 @@ class LateProofReport(Record, frozen=True, tag=62):
     proofs: Annotated[tuple[LateProof, ...], Meta(max_length=MAX_REPORTED_PROOF_COUNT)]
     remaining_reply_count: Annotated[int, Meta(ge=0, le=2)]
     is_leaving: bool = False  # The receiver then replies to an equal digest too.
+
+
+class ProofDeposit(Record, frozen=True, omit_defaults=True, tag=65):
+    """The fields of a `LateProof`, which the receiver keeps in case its owner loses its store."""
+
+    epoch: Index
+    group: Index
+    signature: SchnorrSignature
+    key_hash: KeyHash | None = None  # Of the owner, unless that is the sender.
 
 
 class LossQuery(Record, frozen=True, tag=63):
@@ -356,6 +367,7 @@ Message: TypeAlias = (
     | PollReply
     | SlowdownRequest
     | LateProofReport
+    | ProofDeposit
     | LossQuery
     | LossReport
     | InvitationQuery

@@ -6,11 +6,14 @@ from loom_mesh.membership.leaver import HandOverProofs
 from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
 from loom_mesh.membership.removed_proofs import ForwardedProofs, RemovedKeyProver
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import LateProofReport
+from loom_mesh.network.messages import LateProofReport, ProofDeposit
+from loom_mesh.node.deposit_exchange import DepositExchange
 from loom_mesh.node.membership_store import read_retired_results
 from loom_mesh.node.services import Services
 from loom_mesh.storage.archive import Archive
 from loom_mesh.stored_runs.interface import get_store
+
+DEPOSIT_DELAY_EPOCHS = 16  # After the end of a run. The owners that still have their stores prove first.
 
 
 class LateCredit:
@@ -24,6 +27,7 @@ class LateCredit:
         # The node that migrated a run may have lacked some proofs.
         self._forwarded = ForwardedProofs(proof for item in archives.values() for proof in item.read_late_proofs())
         self._removed_key_prover = RemovedKeyProver(services.outbox)
+        self._deposits = DepositExchange(services, archives.values())
         self._exchange: LateProofExchange | None = None  # Once the run has finished.
         services.effects.subscribe(LateCreditChanged, lambda effect: services.reporter.record_credit(effect.state))
         services.effects.subscribe(HandOverProofs, self._hand_over_proofs)
@@ -31,17 +35,23 @@ class LateCredit:
     def select_proofs(self) -> list[Operation]:
         """Return the proofs that the next block should hold."""
         state, public_key = self._services.tip.state, self._services.local.key.public_key
-        return [*self._forwarded.select_proofs(state), *iterate_late_proofs(state, public_key, self._get_results())]
+        self._services.membership.deposited_proofs = deposited = self._deposits.handle_epoch()
+        own_proofs = iterate_late_proofs(state, public_key, self._get_results())
+        return [*self._forwarded.select_proofs(state), *deposited, *own_proofs]
 
     def handle_finished_run(self) -> None:
         services = self._services
         self._exchange = LateProofExchange(services.outbox, services.local, services.transport.list_contacts)
         self._exchange.start(services.archive.read_late_proofs() + self._forwarded.proofs, self._get_results())
+        services.outbox.call_later(DEPOSIT_DELAY_EPOCHS * services.local.timing.epoch_seconds, self._add_deposits)
 
     def handle_result(self) -> None:
         """A slow node's last task can outlast the run."""
         if self._exchange:
             self._exchange.prove_results(self._get_results())
+
+    def handle_deposit(self, sender: int, deposit: ProofDeposit) -> None:
+        self._deposits.handle_deposit(sender, deposit)
 
     def handle_refusal(self, peer: Peer) -> None:
         self._removed_key_prover.handle_refusal(self._services.local, peer, self._get_results())
@@ -58,7 +68,13 @@ class LateCredit:
         else:
             self._forwarded.add_proofs(self._services.tip.state, report.proofs)
 
+    def _add_deposits(self) -> None:
+        """No block of a finished run shows who has lost its store."""
+        if self._exchange:
+            self._exchange.add_proofs(sorted(self._deposits.list_proofs(), key=lambda proof: -proof.epoch))
+
     def _hand_over_proofs(self, effect: HandOverProofs) -> None:
+        self._add_deposits()
         if self._exchange:
             self._exchange.start_handover(effect.on_done)
         else:

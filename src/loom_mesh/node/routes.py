@@ -34,6 +34,7 @@ from loom_mesh.network.messages import (
     PieceMessage,
     Poll,
     PollReply,
+    ProofDeposit,
     Proposal,
     ResultVote,
     RetiredRunMessage,
@@ -206,6 +207,7 @@ def _add_membership_routes(
     router.add_route(OperationPush, None, membership)
     router.add_route(OperationAnnouncement | OperationRequest, MEMBERSHIP, membership)
     router.add_route(LeaveRequest | Claim | LatenessVote, MEMBERSHIP, membership)
+    router.add_route(ProofDeposit, MEMBERSHIP, create_receiver(senders.match_account, late_credit.handle_deposit))
     router.add_route(TicketProof, None, create_receiver(senders.match_any, services.tickets.handle_proof))
     router.add_route(AdmissionRefusal, None, create_receiver(senders.match_contact, handle_refusal), membership)
     router.add_route(InvitationQuery, None, create_receiver(senders.match_any, services.tickets.handle_query))

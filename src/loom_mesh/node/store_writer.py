@@ -25,6 +25,7 @@ class StoreWriter:
         self._environment, self._on_error = environment, on_error
         self._syncing: _Batch | None = None
         self._queued: _Batch | None = None
+        self._deferred_values: dict[str, object] = {}
         self.is_failing = False  # The latest attempt has failed.
 
     def write_values(
@@ -34,10 +35,15 @@ class StoreWriter:
             self.call_when_synced(on_synced)
             return
         batch = self._queued = self._queued or _Batch()
+        values, self._deferred_values = {**self._deferred_values, **values}, {}
         batch.records.update((key, msgspec.msgpack.encode(value)) for key, value in values.items())
         batch.blobs.update(dict.fromkeys(blobs))
         batch.callbacks += [on_synced] if on_synced else []
         self._start_next_batch()
+
+    def defer_values(self, values: Mapping[str, object]) -> None:
+        """Add `values` to the next write, so that they cost no sync of their own."""
+        self._deferred_values.update(values)
 
     def call_when_synced(self, callback: Callable[[], object]) -> None:
         """Call `callback` once all earlier writes are on disk, which may be at once."""
