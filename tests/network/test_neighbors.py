@@ -2,6 +2,7 @@
 
 import copy
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -141,12 +142,13 @@ def test_edge_with_traffic_in_both_directions_needs_no_keepalive(network):
     assert [item for item in network.packets if not item.data and item.destination[0] in public_hosts] == []
 
 
-def start_strangers(network):
+def start_strangers(network, has_same_router=False):
     """Return two home nodes. The first has no keys with the directory nodes of the second."""
     add_founders(network, 40)
     target = add_home_node(network)
     start_hosts(network)
-    requester = add_home_node(network)
+    fields = {"ipv4_host": target.addressing.ipv4_host, "lan_index": 1} if has_same_router else {}
+    requester = add_home_node(network, **fields)
     start_hosts(network, [requester])
     for directory in list_directory_hosts(network, target)[:4]:
         requester.endpoint._sessions.open_session(directory.key).keys = None
@@ -188,7 +190,7 @@ def test_lookup_takes_a_handshake_after_three_were_ignored(network):
 
 
 def test_eavesdropper_learns_the_target_of_a_lookup_without_any_secret(network):
-    """So a stolen secret that decrypts the lookup adds only the requester's private address."""
+    """So a stolen secret that decrypts the lookup adds no secret."""
     requester, target = start_strangers(network)
     assert is_delivered(requester, target, byte_count=0)
     packets = [packet for packet in network.packets if packet.destination[0] == requester.addressing.ipv4_host]
@@ -209,6 +211,21 @@ def test_lookup_reply_that_a_stolen_secret_has_forged_misdirects_no_message(netw
     assert not any(session.path.pending_lookups for session in requester.endpoint._sessions)
     assert any(is_delivered(requester, target, byte_count=100) for _ in range(3))
     assert {packet.data for packet in network.packets if packet.destination == BYSTANDER_ADDRESS} <= {b""}
+
+
+@pytest.mark.parametrize("has_same_router", [False, True])
+def test_stolen_secret_reveals_no_private_address(network, has_same_router):
+    requester, target = start_strangers(network, has_same_router)
+    private_addresses = [host.endpoint.address_book.own_record.addresses.local for host in (requester, target)]
+    assert all(private_addresses) and is_delivered(requester, target, timeout_seconds=1, byte_count=0)
+    datagrams = [packet.data for packet in network.packets if packet.data.startswith(lookup_datagrams.MARKER)]
+    plaintexts = []
+    for host in (requester, *list_directory_hosts(network, target)[:4]):
+        host.restart_endpoint()
+        results = (lookup_datagrams.decode_lookup(host.endpoint._sessions, data) for data in datagrams)
+        plaintexts += [msgspec.msgpack.encode(result[1]) for result in results if result]
+    assert len(plaintexts) == len(datagrams) > 0
+    assert not any(address in plaintext for address in private_addresses for plaintext in plaintexts)
 
 
 def test_stolen_secret_does_not_decrypt_a_lookup_without_a_session(network, request):

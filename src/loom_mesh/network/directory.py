@@ -32,7 +32,8 @@ class _Publication:
 
 
 def _omit_local_address(addresses: NodeAddresses, receiver: NodeAddresses) -> NodeAddresses:
-    return addresses if addresses.has_same_router(receiver) else msgspec.structs.replace(addresses, local=b"")
+    is_usable = receiver.local and addresses.has_same_router(receiver)
+    return addresses if is_usable else msgspec.structs.replace(addresses, local=b"")
 
 
 def _shorten_record(record: AddressRecord, lookup: Lookup) -> AddressRecord:

@@ -24,6 +24,7 @@ from loom_mesh.network.interface import Address, Clock, DatagramSocket, NetworkS
 from loom_mesh.network.introductions import Introductions
 from loom_mesh.network.key_exchange import Initiation
 from loom_mesh.network.limits import TransportLimits
+from loom_mesh.network.lookups import MAX_SESSIONLESS_ATTEMPTS
 from loom_mesh.network.meter import Admission, Meter
 from loom_mesh.network.pacer import OutboundMessage, Pacer
 from loom_mesh.network.path_messages import (
@@ -48,7 +49,6 @@ from loom_mesh.network.wire import Kind
 _MAX_EXPECTED_DUPLICATES = 64
 _MAX_KEEPALIVE_BYTES = 1
 _MAX_PATH_QUEUE_SECONDS = 5.4
-_MAX_SESSIONLESS_ATTEMPTS = 3
 
 
 class Endpoint:
@@ -297,10 +297,12 @@ class Endpoint:
 
     def _is_sessionless(self, session: Session, message: Lookup | LookupReply) -> bool:
         """A lookup takes a handshake if earlier ones have failed, or its receiver needs this node's ticket."""
+        if lookup_datagrams.has_private_address(message):
+            return False
         if isinstance(message, LookupReply):
             return session.is_lookup_sessionless
         target = self._sessions.get_session(session.path.pending_lookups.get(message.prefix, b""))
-        has_failed = target is not None and target.path.attempt_count > _MAX_SESSIONLESS_ATTEMPTS
+        has_failed = target is not None and target.path.attempt_count > MAX_SESSIONLESS_ATTEMPTS
         return not (session.keys or has_failed) and self.get_introduction(session) is None
 
     def _has_short_queue(self) -> bool:

@@ -4,7 +4,7 @@ import functools
 import math
 
 from loom_mesh.chain.reachability import is_public
-from loom_mesh.network.path_messages import Connect, LookupReply
+from loom_mesh.network.path_messages import Connect, LookupReply, NodeAddresses
 from loom_mesh.network.paths import LEASE_SECONDS, PathManager
 from loom_mesh.network.sessions import Session
 
@@ -37,6 +37,9 @@ def handle_lookup_reply(paths: PathManager, session: Session, reply: LookupReply
         for address in paths.book.list_usable_addresses(reply.record.addresses):
             # Later attempts pass more routers, in case the provider has a NAT too.
             paths.sender.send_opener(address, 2 ** min(max(1, target.path.attempt_count - 1), 5))
+        own = paths.book.own_record.addresses if paths.book.own_record else NodeAddresses()
+        if own.local and not session.keys and reply.record.addresses.has_same_router(own):
+            paths.lookups.send_lookup(target, session.transport_key, is_same_router=True)
     signer_key = paths.book.find_signer(reply.record) if reply.record.signature else None
     if signer_key is None or not paths.book.add_record(signer_key, reply.record):
         return

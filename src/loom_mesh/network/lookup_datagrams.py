@@ -3,7 +3,7 @@
 marker; the sender's key prefix; timestamp (4 bytes), which is the nonce; a Lookup or LookupReply, encrypted; tag
 
 The keys derive from the static keys alone, so these datagrams have no forward secrecy, and a restarted node accepts one
-replay of each. They name only addresses, change no keys and no address, and the addresses of public nodes are signed.
+replay of each. So they name only public addresses and signed records, and change no keys and no address.
 """
 
 import hmac
@@ -21,6 +21,13 @@ MARKER = bytes([wire.VERSION + 1 << wire.VERSION_SHIFT])
 _TIMESTAMP_BYTES, _TICKS_PER_SECOND = 4, 16
 _MODULUS = 1 << 8 * _TIMESTAMP_BYTES
 _HEADER_BYTES = wire.HEADER_BYTES + _TIMESTAMP_BYTES
+
+
+def has_private_address(message: Lookup | LookupReply) -> bool:
+    """Such a message needs session keys. A signed record is no secret, since peers store it and pass it on."""
+    if isinstance(message, Lookup):
+        return bool(message.addresses.local)
+    return bool(message.record.addresses.local) and not message.record.signature
 
 
 def encode_lookup(session: Session, message: Lookup | LookupReply, wall_time: float) -> bytes:

@@ -4,6 +4,8 @@ import itertools
 from collections.abc import Callable
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from loom_mesh.chain.reachability import can_connect, is_public
 from loom_mesh.crypto.keys import KEY_PREFIX_BYTES
 from loom_mesh.network.address_book import AddressBook
@@ -13,6 +15,7 @@ from loom_mesh.network.sessions import Session, SessionTable
 
 DIRECTORY_NODE_COUNT = 4
 SILENT_COUNT = 3  # Of unanswered messages before an attempt, and of unanswered attempts before a peer is avoided.
+MAX_SESSIONLESS_ATTEMPTS = 3
 _MAX_PENDING_LOOKUPS = 32
 
 
@@ -55,7 +58,8 @@ class LookupSender:
         session = self._sessions.get_session(transport_key)
         return bool((session and self._paths.is_active(session)) or self._book.list_public_addresses(transport_key))
 
-    def send_lookup(self, session: Session, directory_key: bytes | None) -> None:
+    def send_lookup(self, session: Session, directory_key: bytes | None, is_same_router: bool = False) -> None:
+        """The private address needs session keys, so it is sent only if those exist or the peer may need it."""
         key, path, own_record = session.transport_key, session.path, self._book.own_record
         entry = self._book.get_peer_table().entries.get(key)
         if entry is None or directory_key is None or (directory := self._sessions.open_session(directory_key)) is None:
@@ -74,6 +78,7 @@ class LookupSender:
         if len(pending_lookups) > _MAX_PENDING_LOOKUPS:
             del pending_lookups[next(iter(pending_lookups))]
         needs_connect = not is_public(entry.reachability) or path.attempt_count == SILENT_COUNT + 1
-        self._paths.send_request(
-            directory, Lookup(prefix, number, own_record.addresses if own_record and needs_connect else NodeAddresses())
-        )
+        addresses = own_record.addresses if own_record and needs_connect else NodeAddresses()
+        if not (directory.keys or is_same_router or path.attempt_count > MAX_SESSIONLESS_ATTEMPTS):
+            addresses = replace(addresses, local=b"")
+        self._paths.send_request(directory, Lookup(prefix, number, addresses))
