@@ -4,7 +4,7 @@ import pytest
 
 from loom_mesh.chain import audit_cases
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT
-from loom_mesh.chain.audit_cases import JURY_SIZE, is_unserved_report_due
+from loom_mesh.chain.audit_cases import JURY_SIZE, MAX_DRAW_COUNT, is_unserved_report_due
 from loom_mesh.chain.records import Mismatch, MissingInputs, Verdict
 from tests.chain.test_audit_cases import GOSSIP, create_approval
 
@@ -194,7 +194,24 @@ def test_group_that_leaves_after_the_reports_does_not_end_its_alarm(start_case):
     assert report_until_the_end(chain) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the merging group stores the inputs of a merge")
+@pytest.mark.parametrize(("missing_report_count", "expected"), [(0, (1, 0)), (1, (0, 1))])
+def test_contradicting_sketches_raise_an_alarm_although_the_whole_group_leaves(
+    start_case, missing_report_count, expected
+):
+    chain = start_case(is_merge, **LARGE_GROUPS)
+    remove_nodes(chain, get_case(chain).members)
+    assert not chain.is_accepted(create_report(chain, get_case(chain).auditors[0], MissingInputs.CONTRADICTED))
+    for _ in range(MAX_DRAW_COUNT):  # The reports of different juries do not add up.
+        case = advance_to_next_draw(chain)
+        jurors = case.auditors[: case.threshold - missing_report_count]
+        reports = [create_report(chain, node_id, MissingInputs.CONTRADICTED) for node_id in jurors]
+        if not chain.append_block(*reports).audits.pending:
+            break
+        assert not chain.is_accepted(reports[0])
+    assert report_until_the_end(chain) == expected and chain.state.banned == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody may hold the sketch of a named contributor")
 def test_withheld_inputs_raise_an_alarm_although_the_whole_group_leaves(start_case):
     chain = start_case(is_merge, **LARGE_GROUPS)
     remove_nodes(chain, get_case(chain).members)

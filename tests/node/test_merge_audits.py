@@ -1,12 +1,17 @@
 """Audits of gossip rounds in the simulator. A captured group consists of hostile nodes only."""
 
 import pytest
+from msgspec.structs import replace
 
 from loom_mesh.audit import merge_auditor
 from loom_mesh.audit.merge_auditor import MergeAuditor
 from loom_mesh.audit.merge_input_store import MergeInputStore
+from loom_mesh.audit.sampled_merge import MergeInput
 from loom_mesh.chain import audit_cases
+from loom_mesh.chain.parts import merge_slices
 from loom_mesh.cli.status import list_alerts
+from loom_mesh.exchange import epoch_exchange
+from loom_mesh.storage.archive import decode_value
 from loom_mesh.sync.history import scan
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -123,6 +128,57 @@ def test_honest_mergers_that_all_leave_before_their_audit_raise_no_alarm(monkeyp
     core = next(host.process.core for host in simulation.hosts if host.is_running)
     assert simulation.run_until(lambda: core.get_status().abandoned_audit_epochs)
     assert [label for label, text in list_alerts(core.get_status()) if f"epoch {case.epoch} " in text] == ["Audit"]
+
+
+def start_single_case(monkeypatch, merge_index, behavior=None):
+    """Two rounds. Only the merge `merge_index` of epoch 1 is sampled. Its whole group runs `behavior`."""
+    monkeypatch.setattr(audit_cases, "MIN_DEADLINE_EPOCHS", 16)
+    monkeypatch.setattr(merge_auditor, "MIN_UNSERVED_BLOCK_COUNT", 4)
+    monkeypatch.setattr(audit_cases, "_sample_runs", lambda *_: [])
+    monkeypatch.setattr(audit_cases, "draw_integer", lambda limit, *_: merge_index % limit)
+    simulation = create_simulation({"max_fan_in": 2, "final_epoch": 1})
+    assignment = get_state(simulation).assignments[0]
+    members = assignment.era.groups[assignment.mergers[merge_index]]
+    for node_id in members if behavior else ():
+        simulation.replace_adversary(simulation.hosts[node_id], AdversaryConfig((behavior,), start_epoch=0))
+    return simulation, [simulation.hosts[node_id] for node_id in members]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("names_true_inputs", [True, False])
+def test_forgers_that_withhold_their_inputs_and_all_leave_raise_an_alarm(monkeypatch, names_true_inputs):
+    def merge_with_false_root(learner, *arguments):
+        result = merge_slices(learner, *arguments)
+        is_true = names_true_inputs or result.payloads == merge_slices(honest_learner, *arguments).payloads
+        return result if is_true else result._replace(statement=replace(result.statement, input_root=bytes(16)))
+
+    monkeypatch.setattr(epoch_exchange, "merge_slices", merge_with_false_root)
+    simulation, forgers = start_single_case(monkeypatch, 2, "forge_merge_and_withhold")  # Group 2 merges 1 and 3.
+    honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
+    honest_learner = honest_core.services.merge_auditor._learner
+    assert simulation.run_until(lambda: get_state(simulation).audits.pending)
+    for host in forgers:
+        simulation.request_leave(host)
+    assert simulation.run_until(lambda: not get_state(simulation).audits.pending, 3000)
+    state = get_state(simulation)
+    assert (len(state.audits.alarms), state.audits.dropped_count) == (names_true_inputs, not names_true_inputs)
+    assert {simulation.hosts[node_id].name for node_id in state.banned} <= {host.name for host in forgers}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("merge_index", [0, 4], ids=["first round", "second round"])
+def test_honest_merge_whose_inputs_are_lost_passes_by_the_sketches_of_its_contributors(monkeypatch, merge_index):
+    simulation, mergers = start_single_case(monkeypatch, merge_index)
+    assert simulation.run_to_epoch(2)
+    for host in mergers:
+        merges = host.process.core.services.merge_auditor._store._merges
+        for merge in merges.values():
+            is_first_round = all(
+                len(decode_value(item, MergeInput).part.input_root) == 0 for item in merge.chunks.values()
+            )
+            if is_first_round == (merge_index == 0):
+                merge.chunks.clear()
+    assert finish_run(simulation) == {(1, False)} and get_state(simulation).audits.passed_count == 1
 
 
 def lose_inputs(simulation, case):

@@ -1,21 +1,23 @@
 """This node's part in the audits of sampled merges. It serves their inputs as a merger, and fetches them as an auditor.
 
-A juror that cannot get the named inputs reports that, which can end in an alarm. A merger answers such reports with
-its own if it has restarted since the merge, or if it holds the inputs and so has only failed to deliver them.
+An auditor that cannot get the named inputs derives them from the sketches of the contributing groups. A juror reports
+if those give other inputs, or if it gets none. Both can end in an alarm. A merger answers the latter reports with its
+own if it has restarted since the merge, or if it holds the inputs and so has only failed to deliver them.
 """
 
 import functools
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from loom_mesh.audit.merge_input_store import MergeInputStore, create_input_key
+from loom_mesh.audit.merge_input_store import MergeInputStore, create_input_key, create_sketch_key
 from loom_mesh.audit.replay import get_base_epoch
 from loom_mesh.audit.sampled_merge import InputRequest, MergeInput, SampledMerge
-from loom_mesh.chain.audit_cases import is_fault_report_due, is_unserved_report_due
+from loom_mesh.chain.audit_cases import is_contradiction_report_due, is_fault_report_due, is_unserved_report_due
 from loom_mesh.chain.audit_records import AuditCase
-from loom_mesh.chain.parts import Slice, create_topic
+from loom_mesh.chain.parts import Part, Slice, create_topic
 from loom_mesh.chain.records import Mismatch, MissingInputs, Operation, SketchOpening, Verdict
 from loom_mesh.errors import ChainError
+from loom_mesh.exchange.effects import SketchPublished
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import MERGE_INPUT_STREAM, Chunk, ChunkKey, ChunkRequest, ChunkStatus
@@ -29,6 +31,7 @@ from loom_mesh.storage.archive import Archive, decode_value
 
 MAX_INPUT_PROOF_BYTES = 70
 MIN_UNSERVED_BLOCK_COUNT = 8  # A juror reports missing inputs only after so many fetches without progress.
+MAX_SKETCH_FETCH_COUNT = 8  # At a time, since each can open new paths.
 
 
 @dataclass
@@ -36,9 +39,14 @@ class _Audit:
     case: AuditCase
     resolver: Resolver[int]  # In a shared one, withheld inputs would take the queries and raise the backoff of all.
     merge: SampledMerge | None = None  # Once its block is read.
-    keys: set[ChunkKey] = field(default_factory=set)  # Of its fetches.
+    fetches: dict[ChunkKey, Resolver[int]] = field(default_factory=dict)  # Each group's sketch has its own resolver.
+    is_contradicted: bool = False
     verdict: Verdict | None = None
     unserved_block_count: int = 0  # Since the latest input. Blocks that this node applies in a catch-up do not count.
+
+    def cancel_fetches(self) -> None:
+        for key, resolver in self.fetches.items():
+            resolver.cancel_fetch(key)
 
 
 class MergeAuditor:
@@ -70,14 +78,20 @@ class MergeAuditor:
         if self._local.config.audit_fraction:
             self._store.add_merge(self._local.state, epoch, inputs)
 
+    def retain_sketch(self, sketch: SketchPublished) -> None:
+        if self._local.config.audit_fraction:
+            self._store.add_sketch(self._local.state, sketch.epoch, sketch.group, sketch.parts)
+
     def handle_message(self, sender: int, message: ChunkMessage) -> None:
         if isinstance(message, ChunkRequest):
-            if self._read_chunk(sender, message.key):
+            if self._is_auditor(sender, message.key.index) and self._store.read_chunk(message.key):
                 self._requesters.setdefault(message.key.index, set()).add(sender)
             self._server.handle_request(sender, message)
         elif isinstance(message, Chunk | ChunkStatus):
-            for audit in [item for item in self._audits.values() if message.key in item.keys]:
-                audit.resolver.handle_message(sender, message)
+            for resolver in [
+                item.fetches[message.key] for item in self._audits.values() if message.key in item.fetches
+            ]:
+                resolver.handle_message(sender, message)
 
     def handle_finalization(self, local: LocalState) -> list[Operation]:
         """Return the verdicts to submit."""
@@ -91,16 +105,16 @@ class MergeAuditor:
             (case.epoch, case.role): case for case in pending if case.merge_role and local.node_id in case.auditors
         }
         for case_key in [key for key in self._audits if key not in cases]:
-            ended = self._audits.pop(case_key)
-            for key in sorted(ended.keys, key=lambda item: item.digest):
-                ended.resolver.cancel_fetch(key)
+            self._audits.pop(case_key).cancel_fetches()
         for case_key, case in cases.items():
             if audit := self._audits.get(case_key):
                 requests = audit.merge.list_requests() if audit.merge else ()  # The next round serves the statement.
                 audit.unserved_block_count += any(request.role == case.role for request in requests)
-                audit.resolver.timing = local.timing
-                audit.resolver.reset_backoff(MERGE_INPUT_STREAM)  # The mergers have new budgets.
+                for resolver in dict.fromkeys((audit.resolver, *audit.fetches.values())):
+                    resolver.timing = local.timing
+                    resolver.reset_backoff(MERGE_INPUT_STREAM)  # The holders have new budgets.
                 self._fetch_inputs(audit)  # The reachable holders may have changed.
+                self._fetch_sketches(audit)
             else:
                 self._start_audit(case)
         verdicts = [audit.verdict for audit in self._audits.values() if audit.verdict]
@@ -116,6 +130,8 @@ class MergeAuditor:
         has_fault = (has_inputs and case.is_unserved) or case.epoch < (self._first_retained_epoch or 0)
         if has_fault and is_fault_report_due(case, node_id):
             reason = MissingInputs.MERGER_FAULT
+        elif audit and audit.is_contradicted and is_contradiction_report_due(case, node_id):
+            reason = MissingInputs.CONTRADICTED
         elif is_unserved and is_unserved_report_due(case, node_id, local.state.epoch):
             reason = MissingInputs.UNSERVED
         else:
@@ -125,9 +141,14 @@ class MergeAuditor:
     def _get_peer(self, node_id: int) -> Peer:
         return self._local.get_peer(node_id)
 
+    def _is_auditor(self, node_id: int, epoch: int) -> bool:
+        cases = (case for case in self._local.state.audits.pending if case.merge_role and case.epoch == epoch)
+        return any(node_id in case.auditors for case in cases)
+
     def _read_chunk(self, node_id: int, key: ChunkKey) -> bytes | None:
-        cases = (case for case in self._local.state.audits.pending if case.merge_role and case.epoch == key.index)
-        return self._store.read_chunk(key) if any(node_id in case.auditors for case in cases) else None
+        if not self._is_auditor(node_id, key.index):
+            return None
+        return self._store.read_chunk(key) or self._store.read_sketch(key)
 
     def _start_audit(self, case: AuditCase) -> None:
         audit = self._audits[case.epoch, case.role] = _Audit(case, self._create_resolver(self._local.timing))
@@ -161,6 +182,7 @@ class MergeAuditor:
         if node_id is None or merge.list_requests():
             self._fetch_inputs(audit)
             return
+        audit.cancel_fetches()
 
         def handle_result(result: Mismatch | SketchOpening | None) -> None:
             mismatch, opening = (result, None) if isinstance(result, Mismatch) else (None, result)
@@ -181,7 +203,7 @@ class MergeAuditor:
             if (data := self._store.read_chunk(key)) and accept(-1, data):  # This node is one of the mergers.
                 return
             holders = self._rank_peers(assignment.era.groups[create_topic(assignment, request.role).group])
-            audit.keys.add(key)
+            audit.fetches[key] = audit.resolver
             audit.resolver.fetch_chunk(key, max_bytes, holders, accept, is_speculative=True)
 
     def _accept_input(
@@ -194,4 +216,39 @@ class MergeAuditor:
             return False
         audit.unserved_block_count = 0
         self._continue_audit(audit, merge)
+        return True
+
+    def _fetch_sketches(self, audit: _Audit) -> None:
+        merge = audit.merge
+        if merge is None or audit.unserved_block_count < MIN_UNSERVED_BLOCK_COUNT or not merge.list_requests():
+            return
+        era = merge.assignment.era
+        for group in merge.list_missing_groups()[:MAX_SKETCH_FETCH_COUNT]:
+            key = create_sketch_key(audit.case.epoch, group, merge.slice_index)
+            accept = functools.partial(self._accept_sketch, audit, merge, group)
+            if (data := self._store.read_sketch(key)) and accept(-1, data):
+                return
+            if key not in audit.fetches:
+                audit.fetches[key] = self._create_resolver(self._local.timing)
+            holders = self._rank_peers(era.groups[group])
+            audit.fetches[key].fetch_chunk(key, max(era.exchange.part_bytes), holders, accept, is_speculative=True)
+
+    def _accept_sketch(self, audit: _Audit, merge: SampledMerge, group: int, sender: int, data: bytes) -> bool:
+        if group not in merge.list_missing_groups():
+            return True
+        if (part := decode_value(data, Part)) is None or not merge.add_sketch(group, part):
+            return False
+
+        def handle_result(inputs: dict[int, Slice] | None) -> None:
+            audit.is_contradicted = inputs is None
+            if inputs and merge.list_requests():
+                merge.add_derived_inputs(inputs)
+                audit.unserved_block_count = 0
+                self._continue_audit(audit, merge)
+
+        if merge.list_missing_groups():
+            self._fetch_sketches(audit)
+        else:
+            job = functools.partial(merge.derive_inputs, self._learner)
+            self._outbox.submit_job(JobQueue.MERGE_AUDIT, job, handle_result)
         return True

@@ -1,6 +1,7 @@
 """Retains the inputs of this node's merges while an audit can need them.
 
 They are on disk too, because lost inputs prevent the audit, and all members of a group can restart at once.
+The node's own sketches only replace lost or withheld inputs, so they stay in memory.
 """
 
 import itertools
@@ -10,7 +11,7 @@ import msgspec
 
 from loom_mesh.audit.sampled_merge import MergeInput
 from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS
-from loom_mesh.chain.parts import Slice, list_input_leaves
+from loom_mesh.chain.parts import Part, Slice, list_input_leaves
 from loom_mesh.chain.records import Record
 from loom_mesh.chain.state import ChainState
 from loom_mesh.crypto.merkle import build_merkle_tree
@@ -31,6 +32,15 @@ def create_input_key(epoch: int, input_root: bytes, slice_index: int, position: 
     return ChunkKey(MERGE_INPUT_STREAM, epoch, input_root + bytes([slice_index, position]))
 
 
+def create_sketch_key(epoch: int, group: int, slice_index: int) -> ChunkKey:
+    return ChunkKey(MERGE_INPUT_STREAM, epoch, bytes([group, slice_index]))
+
+
+def _can_be_audited(state: ChainState, epoch: int) -> bool:
+    is_sampled = any(case.merge_role and case.epoch == epoch for case in state.audits.pending)
+    return is_sampled or epoch > state.epoch - SAMPLING_DELAY_EPOCHS
+
+
 def _get_record_key(slot: int) -> str:
     return f"merge_inputs/{slot}"
 
@@ -39,6 +49,7 @@ class MergeInputStore:
     def __init__(self, outbox: Outbox, archive: Archive) -> None:
         self._outbox = outbox
         self._merges: dict[int, _RetainedMerge] = {}  # By slot.
+        self._sketches: dict[ChunkKey, Part] = {}
         slot = end_slot = 0
         while slot < end_slot + MAX_DAMAGED_SLOT_COUNT:
             if merge := archive.read_value(_get_record_key(slot), _RetainedMerge):
@@ -47,12 +58,7 @@ class MergeInputStore:
 
     def add_merge(self, state: ChainState, epoch: int, inputs: Sequence[Slice | None]) -> None:
         """Overwrite the first slot whose merge can no longer be sampled, and has no pending case."""
-        sampled_epochs = {case.epoch for case in state.audits.pending if case.merge_role}
-        self._merges = {
-            slot: item
-            for slot, item in self._merges.items()
-            if item.epoch > state.epoch - SAMPLING_DELAY_EPOCHS or item.epoch in sampled_epochs
-        }
+        self._merges = {slot: item for slot, item in self._merges.items() if _can_be_audited(state, item.epoch)}
         input_root, proofs = build_merkle_tree(list_input_leaves(inputs))
         chunks = {}
         for position, (item, proof) in enumerate(zip(inputs, proofs, strict=True)):
@@ -62,6 +68,13 @@ class MergeInputStore:
         slot = next(itertools.filterfalse(self._merges.__contains__, itertools.count()))
         self._merges[slot] = _RetainedMerge(epoch, chunks)
         self._outbox.write_values({_get_record_key(slot): self._merges[slot]})
+
+    def add_sketch(self, state: ChainState, epoch: int, group: int, parts: Sequence[Part]) -> None:
+        self._sketches = {key: part for key, part in self._sketches.items() if _can_be_audited(state, key.index)}
+        self._sketches |= {create_sketch_key(epoch, group, index): part for index, part in enumerate(parts)}
+
+    def read_sketch(self, key: ChunkKey) -> bytes | None:
+        return msgspec.msgpack.encode(self._sketches[key]) if key in self._sketches else None
 
     def read_chunk(self, key: ChunkKey) -> bytes | None:
         chunks = (item.chunks.get(key.digest) for item in self._merges.values() if item.epoch == key.index)

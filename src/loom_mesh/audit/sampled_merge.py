@@ -1,6 +1,7 @@
 """Checks one merge of a finalized block against the inputs that its statement names.
 
-The manifest holds the statement of each last-round merge. That of an earlier merge is one of their inputs.
+The manifest holds the statement of each last-round merge. That of an earlier merge is one of their inputs. If the
+mergers do not supply the inputs, those follow from the sketches that the contributing groups have attested.
 """
 
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from loom_mesh.chain.parts import (
 )
 from loom_mesh.chain.records import (
     PROOF_NODE_BYTES,
+    Aggregate,
     Manifest,
     Mismatch,
     Record,
@@ -30,6 +32,8 @@ from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.topology import Topology
 from loom_mesh.crypto.merkle import build_merkle_tree, compute_merkle_root
 from loom_mesh.learning.interface import Learner
+
+_UNSIGNED = Aggregate(b"", b"")  # The attestation of a derived input, which no merge reads.
 
 
 class MergeInput(Record, frozen=True):
@@ -87,6 +91,9 @@ class SampledMerge:
         self._statement = self._last_statement if role == self._last_role else None
         self._proof = b""  # Of `_statement`, if that is an input of the last round.
         self._inputs: dict[int, Slice] = {}  # By position.
+        self._sketches: dict[int, Slice] = {}  # By group: the merged slice, as that group has supplied it.
+        self._output = self._topology.list_outputs(role)[0]
+        self.slice_index = self._output % self._topology.slice_count
 
     def list_requests(self) -> list[InputRequest]:
         """Return the inputs that are missing. There are none if the block does not use the merge."""
@@ -103,7 +110,7 @@ class SampledMerge:
         if not (
             item
             and _is_named_input(self._topology, request, item.statement, merge_input.proof)
-            and self._verifier.verify_attestation(self.assignment, create_attestation(self.assignment, output, item))
+            and self._is_attested(output, item)
         ):
             return False
         if request.role == self._role:
@@ -111,6 +118,30 @@ class SampledMerge:
         else:
             self._statement, self._proof = item.statement, merge_input.proof
         return True
+
+    def list_missing_groups(self) -> list[int]:
+        """Return the contributors whose sketches are missing. They are known only once the merge's statement is."""
+        mask = decode_mask(self._statement.contributors) if self._statement else 0
+        mask &= self._topology.build_group_mask(self._output)
+        return [group for group in range(mask.bit_length()) if mask >> group & 1 and group not in self._sketches]
+
+    def add_sketch(self, group: int, part: Part) -> bool:
+        """Return whether `group` has attested `part` as its slice of this merge."""
+        output = self._topology.list_outputs(group)[self.slice_index]
+        if not ((item := parse_part(self._topology, output, part)) and self._is_attested(output, item)):
+            return False
+        self._sketches[group] = item
+        return True
+
+    def derive_inputs(self, learner: Learner) -> dict[int, Slice] | None:
+        """Call once no sketch is missing. Return the inputs by position, or None if the statement names other ones."""
+        inputs = [self._derive_output(learner, output) for output in self._topology.list_inputs(self._role)]
+        if not self._statement or build_merkle_tree(list_input_leaves(inputs))[0] != self._statement.input_root:
+            return None
+        return {position: item for position, item in enumerate(inputs) if item}
+
+    def add_derived_inputs(self, inputs: dict[int, Slice]) -> None:
+        self._inputs |= inputs
 
     def recompute_result(self, learner: Learner) -> Mismatch | SketchOpening | None:
         """Call once no input is missing. A valid merge gives its opening if its inputs are sketches."""
@@ -128,6 +159,19 @@ class SampledMerge:
         return (
             SketchOpening(b"".join(leaves), None if is_last_round else statement, self._proof) if stage == 1 else None
         )
+
+    def _is_attested(self, output: int, item: Slice) -> bool:
+        return self._verifier.verify_attestation(self.assignment, create_attestation(self.assignment, output, item))
+
+    def _derive_output(self, learner: Learner, output: int) -> Slice | None:
+        topology, role = self._topology, self._topology.get_role(output)
+        if not topology.get_stage(role):
+            return self._sketches.get(role)
+        inputs = [self._derive_output(learner, item) for item in topology.list_inputs(role)]
+        if not any(inputs):
+            return None
+        result = merge_slices(learner, self.assignment.settings, inputs, is_last_round=False)
+        return parse_part(topology, output, result.list_parts(_UNSIGNED)[0])
 
     def _list_contributing_inputs(self, role: int, statement: Statement) -> list[InputRequest]:
         mask = decode_mask(statement.contributors)

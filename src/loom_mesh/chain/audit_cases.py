@@ -1,7 +1,8 @@
 """The audit schedule on the chain: sampling, verdicts, juries and reassignment. Finalization never waits for it.
 
-Only evidence raises an alarm: a jury's threshold of equal mismatches, or of reports that running mergers have served no
-inputs. A case that ends without either is abandoned, which is a notice. See journal/audit-alarms.md.
+Only evidence raises an alarm: a jury's threshold of equal mismatches, of reports that the contributors' sketches
+contradict a merge, or of reports that running mergers have served no inputs. A case that ends without any of these is
+abandoned, which is a notice. See journal/audit-alarms.md.
 """
 
 import itertools
@@ -70,12 +71,19 @@ def is_unserved_report_due(case: AuditCase, node_id: int, epoch: int) -> bool:
     )
 
 
+def is_contradiction_report_due(case: AuditCase, node_id: int) -> bool:
+    """Such reports ban nobody, since they do not show whether the mergers or a contributor attested a false result."""
+    return case.is_jury and case.merge_role > 0 and node_id in set(case.auditors).difference(case.contradicting_jurors)
+
+
 def _count_verdict(case: AuditCase, verdict: Verdict, epoch: int) -> AuditCase | None:
     node_id = verdict.node_id
     if verdict.missing_inputs == MissingInputs.MERGER_FAULT and is_fault_report_due(case, node_id):
         return replace(case, absent_mergers=(*case.absent_mergers, node_id))
     if verdict.missing_inputs == MissingInputs.UNSERVED and is_unserved_report_due(case, node_id, epoch):
         return replace(case, unserved_jurors=(*case.unserved_jurors, node_id))
+    if verdict.missing_inputs == MissingInputs.CONTRADICTED and is_contradiction_report_due(case, node_id):
+        return replace(case, contradicting_jurors=(*case.contradicting_jurors, node_id))
     if verdict.missing_inputs or node_id not in case.auditors:
         return None
     case = replace(case, drawn_nodes=tuple(dict.fromkeys((*case.verdict_authors, node_id, *case.auditors))))
@@ -155,7 +163,8 @@ def _draw_jury(case: AuditCase, state: ChainState, config: MeshConfig, seat_coun
     jurors = tuple(filter(registry.__contains__, _order_auditors(case, state, is_jury=True)[:seat_count]))
     limit = Fraction(str(config.max_forgery_probability))
     threshold = max(1, compute_frozen_threshold(candidates, registry, len(jurors), config, limit))
-    return replace(case, drawn_nodes=jurors, threshold=threshold, valid_count=0, mismatches=(), unserved_jurors=())
+    case = replace(case, valid_count=0, mismatches=(), unserved_jurors=(), contradicting_jurors=())
+    return replace(case, drawn_nodes=jurors, threshold=threshold)
 
 
 def _draw_auditors(case: AuditCase, state: ChainState, config: MeshConfig, is_jury: bool) -> AuditCase:
@@ -292,6 +301,8 @@ def _advance_cases(state: ChainState, config: MeshConfig, sampled_epoch: int) ->
         elif case.is_jury and confirmed:
             alarm = replace(case, first_epoch=confirmed[0].epoch, epoch=confirmed[0].epoch, mismatches=(confirmed[0],))
             alarms = (*alarms, alarm)[-MAX_PENDING_CASES:]
+        elif case.is_jury and len(case.contradicting_jurors) >= case.threshold:
+            dropped_count += 1
         elif case.draw_count and case.valid_count >= case.threshold:
             passed_count += 1
         elif state.epoch < case.deadline_epoch:

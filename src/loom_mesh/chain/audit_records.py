@@ -26,6 +26,7 @@ class AuditCase(Record, frozen=True):
     absent_mergers: tuple[int, ...] = ()  # They have stopped since the merge, or have reported a fault of their own.
     unserved_jurors: tuple[int, ...] = ()  # Of the current draw. They have reported missing inputs, and keep fetching.
     is_unserved: bool = False  # A jury's threshold of such reports was reached.
+    contradicting_jurors: tuple[int, ...] = ()  # Of the current draw; see `MissingInputs.CONTRADICTED`.
 
     @property
     def verdict_authors(self) -> tuple[int, ...]:
@@ -53,7 +54,7 @@ class AuditState(Record, frozen=True):
     pending: tuple[AuditCase, ...] = ()
     alarms: tuple[AuditCase, ...] = ()  # Merged updates that a jury found invalid.
     passed_count: int = 0
-    dropped_count: int = 0  # Of merges whose inputs were withheld.
+    dropped_count: int = 0  # Of merges whose inputs were withheld, or contradict the attested sketches.
     abandoned_count: int = 0  # Of cases that ended without evidence for or against their group.
     abandoned_epochs: tuple[int, ...] = ()  # Of the latest of those.
     sampled_epoch: int = 0  # The latest one from which cases have been drawn.

@@ -290,6 +290,7 @@ class MissingInputs(IntEnum):
     NONE = 0
     UNSERVED = 1  # Its author is a juror, and the mergers have not sent it the inputs.
     MERGER_FAULT = 2  # Its author is a merger that may have lost them in a restart, or that lacks the bandwidth.
+    CONTRADICTED = 3  # Its author is a juror, and the sketches that the contributors have attested give another result.
 
 
 class Verdict(Record, frozen=True, tag=6):

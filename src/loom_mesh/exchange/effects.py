@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from loom_mesh.chain.epoch_records import Assignment
-from loom_mesh.chain.parts import Slice
+from loom_mesh.chain.parts import Part, Slice
 from loom_mesh.overlay.effects import Effect
 
 
@@ -28,6 +28,15 @@ class TaskAttested(Effect):
 
     assignment: Assignment
     collectors: Sequence[int]  # Of the group's votes.
+
+
+@dataclass(frozen=True)
+class SketchPublished(Effect):
+    """This node has computed the sketch that its group has attested, which is an input of merges."""
+
+    epoch: int
+    group: int
+    parts: Sequence[Part]  # By slice.
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,7 @@ from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import BlockContent
 from loom_mesh.chain.transition import hash_body
 from loom_mesh.consensus.effects import BlockLocked, FetchBlock, SubmitOperation, ViewEntered, WriteVoteLog
-from loom_mesh.exchange.effects import BodyDue, DeltaProgress, MergeStarted, TaskAttested
+from loom_mesh.exchange.effects import BodyDue, DeltaProgress, MergeStarted, SketchPublished, TaskAttested
 from loom_mesh.membership.leaver import TrainingEnded
 from loom_mesh.node.finalizer import Finalizer
 from loom_mesh.node.late_credit import LateCredit
@@ -39,6 +39,7 @@ class Pipeline:
         effects.subscribe(BodyCompleted, self._handle_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
         effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
+        effects.subscribe(SketchPublished, services.merge_auditor.retain_sketch)
         effects.subscribe(WriteVoteLog, self._write_vote_log)
         effects.subscribe(ViewEntered, lambda effect: self._membership.handle_view(effect.view))
         effects.subscribe(ViewEntered, lambda effect: self._exchange.handle_view(effect.view))
