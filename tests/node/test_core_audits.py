@@ -2,6 +2,7 @@ import pytest
 
 from loom_mesh.audit import auditor
 from loom_mesh.chain.audit_cases import MAX_PENDING_CASES, SAMPLING_DELAY_EPOCHS
+from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.learning.data.config import DataUnavailableError
 from loom_mesh.node.environment import JobQueue
 from loom_mesh.sync.history import scan
@@ -180,6 +181,32 @@ def test_auditor_fetches_the_bases_that_precede_its_registration(monkeypatch, sn
     assert simulation.run_until(lambda: list_approved_cases() or simulation.monitor.latest_state.epoch > 150, 3000)
     (case,) = list_approved_cases()
     assert case.verdict_authors == (4,)
+
+
+@pytest.mark.parametrize(
+    ("missing_kind", "expected_requests"),
+    [("entry", [(13, False), (17, False)]), ("state", [(1, False)]), ("delta", [(13, True), (15, True)])],
+)
+def test_auditor_requests_all_that_it_lacks_at_once_and_nothing_else(monkeypatch, missing_kind, expected_requests):
+    """The case covers epochs 17 to 20, and its replay starts from the snapshot of epoch 12."""
+    monkeypatch.setattr(scan, "MAX_STRIPE_EPOCHS", 2)
+    settings = {"era_epochs": 16, "snapshot_interval_epochs": 2, "group_count": 1, "audit_fraction": 0}
+    simulation = Simulation(create_small_config(settings, node_count=4))
+    assert simulation.run_to_epoch(21)
+    core, requests = simulation.hosts[0].process.core, []
+    archive, node_auditor = core.archive, core.services.auditor
+    monkeypatch.setattr(archive.store, "list_snapshots", lambda: [12])
+    if missing_kind == "entry":
+        archive.write_values({f"entry/{epoch}": None for epoch in range(13, 21)})
+    elif missing_kind == "state":
+        monkeypatch.setattr(archive, "find_stored_state", lambda _: None)
+    else:
+        manifests = [archive.read_entry(epoch).manifest for epoch in range(13, 17)]
+        archive.store.delete_blobs([item.digest for manifest in manifests for item in manifest])
+    node_auditor._request_epoch = lambda *request: requests.append(request)
+    case = AuditCase(17, 20, 0, 17, ())
+    node_auditor._request_bases(case, next(node_auditor._replay_merged_updates(case)))
+    assert requests == expected_requests
 
 
 def test_copier_earns_nothing():

@@ -8,8 +8,9 @@ from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
-from loom_mesh.audit.replay import check_stored_epochs, get_base_epoch, replay_case
-from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, find_replay_start, is_refuted_by_alarm
+from loom_mesh.audit.missing_bases import MissingBases, find_missing_bases
+from loom_mesh.audit.replay import replay_case
+from loom_mesh.chain.audit_cases import SAMPLING_DELAY_EPOCHS, is_refuted_by_alarm
 from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.records import Forgery, Mismatch, Operation, Topic, Verdict, list_merged_groups
 from loom_mesh.chain.result_proofs import lacks_commitment
@@ -23,10 +24,6 @@ from loom_mesh.storage.archive import Archive
 RETRY_EPOCHS, MAX_RETRY_EPOCHS = 4, 16  # After unreadable training data. Each further failure doubles the delay.
 
 
-class _MissingSnapshotError(ChainError):
-    """The deltas since this node's previous snapshot are larger than the snapshot of `epoch`."""
-
-
 class Auditor:
     def __init__(
         self,
@@ -34,12 +31,12 @@ class Auditor:
         local: LocalState,
         learner: Learner,
         archive: Archive,
-        request_delta: Callable[[int], None],
+        request_epoch: Callable[[int, bool], None],
         request_snapshot: Callable[[int], None],
     ) -> None:
-        """The callbacks download what a newcomer lacks of an epoch. They are repeated after each block."""
+        """The callbacks download an entry, with its delta if asked, or a snapshot. Each block repeats the calls."""
         self._outbox, self._local, self._learner, self._archive = outbox, local, learner, archive
-        self._request_delta, self._request_snapshot = request_delta, request_snapshot
+        self._request_epoch, self._request_snapshot = request_epoch, request_snapshot
         self._attestations: list[Forgery] = []
         # Both by epoch and group.
         self._verdicts: dict[tuple[int, int], Verdict] = {}
@@ -76,22 +73,13 @@ class Auditor:
         pending = (case for case in self._local.state.audits.pending if not (case.merge_role or self._is_stopped))
         return {(case.epoch, case.group): case for case in pending if self._local.node_id in case.auditors}
 
-    def _check_bases(self, case: AuditCase) -> None:
-        """Raise ChainError for the next download that the replay needs, before it has cost any task."""
-        archive, layout, genesis = self._archive, self._archive.layout, self._archive.rules.genesis
-        base_epoch = get_base_epoch(genesis, find_replay_start(case))
-        stored_epoch = max((epoch for epoch in archive.store.list_snapshots() if epoch <= base_epoch), default=0)
-        served_epoch = max(layout.list_served_snapshots(self._local.state, base_epoch), default=0)
-        if (served_epoch - stored_epoch) * layout.delta_bytes > layout.snapshot_bytes:
-            archive.read_entry(served_epoch)  # It holds the root of the snapshot.
-            raise _MissingSnapshotError(served_epoch, "the snapshot is missing")
-        check_stored_epochs(archive, range(stored_epoch + 1, get_base_epoch(genesis, case.epoch) + 1))
-
-    def _replay_merged_updates(self, case: AuditCase) -> Iterator[Mismatch | None]:
+    def _replay_merged_updates(self, case: AuditCase) -> Iterator[Mismatch | MissingBases | None]:
         """Nothing depends on the tasks after the last merged update, and their data may be unreadable."""
+        if missing := find_missing_bases(self._archive, self._local.state, case):
+            yield missing
         for epoch in reversed(case.epochs):
             if case.group in list_merged_groups(self._archive.read_entry(epoch).manifest):
-                self._check_bases(merged := replace(case, epoch=epoch))
+                merged = replace(case, epoch=epoch)
                 yield from replay_case(self._archive, self._learner, merged, lambda: self._is_cancelled(case))
                 return
 
@@ -106,14 +94,14 @@ class Auditor:
         if not self._is_running and (cases := self._list_due_cases()):
             self._submit_step(cases[0], self._replay_merged_updates(cases[0]))
 
-    def _submit_step(self, case: AuditCase, steps: Iterator[Mismatch | None]) -> None:
-        def run_job() -> Mismatch | Exception | None:
+    def _submit_step(self, case: AuditCase, steps: Iterator[Mismatch | MissingBases | None]) -> None:
+        def run_job() -> Mismatch | MissingBases | Exception | None:
             try:
                 return next(steps)
             except (StopIteration, TaskCancelledError, ChainError, DataError, DataUnavailableError) as error:
                 return error.with_traceback(None)
 
-        def handle_result(result: Mismatch | Exception | None) -> None:
+        def handle_result(result: Mismatch | MissingBases | Exception | None) -> None:
             self._is_running, node_id = False, self._local.node_id
             if node_id is None or self._is_cancelled(case) or isinstance(result, TaskCancelledError):
                 pass
@@ -123,6 +111,8 @@ class Auditor:
                 mismatch = result if isinstance(result, Mismatch) else None
                 verdict = Verdict(node_id, case.epoch, case.group, mismatch, b"")
                 self._verdicts[case.epoch, case.group] = self._local.sign_operation(verdict)
+            elif isinstance(result, MissingBases):
+                self._request_bases(case, result)
             else:
                 self._handle_error(case, result)
             self._start_next_case()
@@ -131,13 +121,21 @@ class Auditor:
         is_late = len(cases) > 1 or any(item.draw_count > 1 for item in cases)
         self._outbox.submit_job(JobQueue.LATE_AUDIT if is_late else JobQueue.AUDIT, run_job, handle_result)
 
+    def _request_bases(self, case: AuditCase, missing: MissingBases) -> None:
+        for epochs, needs_delta in ((missing.entry_epochs, False), (missing.delta_epochs, True)):
+            for epoch in epochs:
+                self._request_epoch(epoch, needs_delta)
+        if missing.snapshot_epoch:
+            self._request_snapshot(missing.snapshot_epoch)
+        _, delay_epochs = self._retries.get((case.epoch, case.group), (0, RETRY_EPOCHS))
+        self._retries[case.epoch, case.group] = self._local.state.epoch + 1, delay_epochs
+
     def _handle_error(self, case: AuditCase, error: Exception) -> None:
         key, epoch = (case.epoch, case.group), self._local.state.epoch
         _, delay_epochs = self._retries.get(key, (0, RETRY_EPOCHS))
         if key not in self._retries or not isinstance(error, ChainError):
             self._outbox.record_event("audit_error", epoch=case.epoch, group=case.group, reason=str(error))
         if isinstance(error, ChainError):
-            (self._request_snapshot if isinstance(error, _MissingSnapshotError) else self._request_delta)(error.epoch)
-            self._retries[key] = epoch + 1, delay_epochs
+            self._request_bases(case, MissingBases([], [error.epoch], None))
         else:
             self._retries[key] = epoch + delay_epochs, min(2 * delay_epochs, MAX_RETRY_EPOCHS)

@@ -22,11 +22,9 @@ from loom_mesh.chain.records import (
     Verdict,
     get_commitments,
     hash_merge_input,
-    list_part_digests,
 )
 from loom_mesh.chain.result_proofs import verify_attested_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
-from loom_mesh.errors import MissingBlobError
 from loom_mesh.learning.interface import Checkpoint, Learner, Task, Update
 from loom_mesh.storage.archive import Archive
 
@@ -142,13 +140,6 @@ def _find_mismatch(
         return Mismatch(epoch, assignment.task_id, commitment)
     statement_hash = _find_other_sketch(assignment, manifest, group, update, openings.get(epoch, ()))
     return Mismatch(epoch, assignment.task_id, statement_hash) if statement_hash else None
-
-
-def check_stored_epochs(archive: Archive, epochs: range) -> None:
-    """Raise ChainError for the first of `epochs` whose entry or delta is not stored."""
-    for epoch in epochs:
-        if not all(map(archive.store.has_blob, list_part_digests(archive.read_entry(epoch).manifest))):
-            raise MissingBlobError(epoch, "the delta is missing")
 
 
 def replay_case(

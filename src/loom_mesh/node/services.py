@@ -89,9 +89,9 @@ class Services:
         self.membership = Membership(outbox, local, self.consensus.broadcast, applicant, membership_log, self._can_vote)
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)
-        request_delta = functools.partial(self.sync.history.request_epoch, needs_delta=True)
-        self.auditor = Auditor(outbox, local, learner, archive, request_delta, self.sync.weights.request_old_snapshot)
-        request_entry = functools.partial(self.sync.history.request_epoch, needs_delta=False)
+        request_epoch = self.sync.history.request_epoch
+        self.auditor = Auditor(outbox, local, learner, archive, request_epoch, self.sync.weights.request_old_snapshot)
+        request_entry = functools.partial(request_epoch, needs_delta=False)
         self.merge_auditor = MergeAuditor(
             outbox, transport, local, learner, archive, self.exchange.rank_peers, request_entry
         )
