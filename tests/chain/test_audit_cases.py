@@ -136,6 +136,20 @@ def test_sample_of_merges_does_not_depend_on_the_view_of_the_next_block(create_c
         chain.append_block()
 
 
+def test_sample_does_not_depend_on_the_view_of_the_parent(create_chain):
+    """A leader reveals its beacon signature once it has locked the parent, which attackers may still replace."""
+    chain = create_chain(**GOSSIP, audit_fraction=0.5, audit_run_epochs=1)
+    append_unsampled_blocks(chain)
+    for _ in range(16):
+        state, samples = chain.state, []
+        for view in (1, 0):
+            chain.state = state
+            parent = chain.append_block(view=view)
+            audits = chain.rules.apply_entry(parent, chain.create_entry()).audits
+            samples.append([(case.epoch, case.role) for case in audits.pending if case.epoch == audits.sampled_epoch])
+        assert samples[0] == samples[1]
+
+
 @pytest.mark.parametrize("is_merge", [True, False], ids=["merge", "run"])
 @pytest.mark.parametrize("leader_index", range(3))
 def test_leaders_that_withhold_their_blocks_do_not_hide_forgeries(create_chain, is_merge, leader_index):

@@ -270,11 +270,11 @@ def _find_sampled_epoch(state: ChainState) -> int:
     return max(state.audits.sampled_epoch, state.epoch - (IDLE_SAMPLING_EPOCHS if is_idle else SAMPLING_DELAY_EPOCHS))
 
 
-def _sample_cases(state: ChainState, config: MeshConfig, last_epoch: int) -> list[AuditCase]:
+def _sample_cases(state: ChainState, config: MeshConfig, last_epoch: int, block_seed: bytes) -> list[AuditCase]:
     cases: list[AuditCase] = []
     for assignment, following in itertools.pairwise((*list_unsampled_assignments(state), None)):
         if assignment and assignment.epoch <= last_epoch:
-            seed = hash_values("audit sample", state.beacon, assignment.epoch)
+            seed = hash_values("audit sample", block_seed, assignment.epoch)
             cases += (*_sample_merges(assignment, seed, config), *_sample_runs(assignment, following, seed, config))
     return cases
 
@@ -288,12 +288,12 @@ def _exceeds_run_limit(case: AuditCase, cases: Iterable[AuditCase]) -> bool:
     return not case.merge_role and sum(not other.merge_role for other in cases) >= MAX_PENDING_CASES
 
 
-def _advance_cases(state: ChainState, config: MeshConfig, sampled_epoch: int) -> AuditState:
+def _advance_cases(state: ChainState, config: MeshConfig, sampled_epoch: int, seed: bytes) -> AuditState:
     pending: list[AuditCase] = []
     abandoned: list[int] = []
     audits = state.audits
     alarms, passed_count, dropped_count = audits.alarms, audits.passed_count, audits.dropped_count
-    cases = (*audits.pending, *_sample_cases(state, config, sampled_epoch))
+    cases = (*audits.pending, *_sample_cases(state, config, sampled_epoch, seed))
     for case in (_check_mergers(item, state) for item in cases):
         confirmed = _list_confirmed_mismatches(case)
         if case.mismatches and not case.is_jury:
@@ -321,8 +321,13 @@ def _advance_cases(state: ChainState, config: MeshConfig, sampled_epoch: int) ->
     return AuditState(tuple(pending), alarms, passed_count, dropped_count, abandoned_count, epochs, sampled_epoch)
 
 
-def advance_audits(state: ChainState, config: MeshConfig) -> AuditState:
-    """If an upgrade would end the run with this block, it samples all remaining epochs."""
-    audits = _advance_cases(state, config, _find_sampled_epoch(state))
+def advance_audits(state: ChainState, config: MeshConfig, beacon_signature: bytes) -> AuditState:
+    """If an upgrade would end the run with this block, it samples all remaining epochs.
+
+    `beacon_signature` is public before the parent is final. The sample ignores the parent's beacon value, or attackers
+    could draw it again by replacing the parent.
+    """
+    seed = hash_values("audit seed", state.recent[-2:][0].assignment.seed, beacon_signature)
+    audits = _advance_cases(state, config, _find_sampled_epoch(state), seed)
     is_last_block = state.upgrade and not audits.pending
-    return _advance_cases(replace(state, audits=audits), config, state.epoch) if is_last_block else audits
+    return _advance_cases(replace(state, audits=audits), config, state.epoch, seed) if is_last_block else audits

@@ -229,7 +229,8 @@ class ChainRules:
             restore_points=add_restore_point(parent, block),
             merged_token_count=parent.merged_token_count + sequence_count * config.model.sequence_length,
         )
-        state = replace(state, audits=advance_audits(state, config.mesh), tree_seeds=advance_tree_seeds(state))
+        audits = advance_audits(state, config.mesh, block.beacon_signature)
+        state = replace(state, audits=audits, tree_seeds=advance_tree_seeds(state))
         has_unsampled_task = any(assignment.has_task for assignment in list_unsampled_assignments(state))
         awaits_audits = state.audits.pending or (has_unsampled_task and state.merged_token_count)
         is_complete = has_ended and not awaits_audits and all(is_settled(period, block.epoch) for period in periods)
