@@ -53,7 +53,6 @@ Mending both did not end that congestion (29 verdicts in 30 blocks with a resolv
 ## What remains
 
 Captors can report a fault falsely, or leave. That turns the alarm into a notice if they are a threshold of a small group, which honest faults could be too. In a group of 64, they need churn to remove most honest members within 71 epochs:
-at 30% an hour, that takes epochs of about 200 s (calculated). Fetching the sketches from the groups that produced them would decide those cases. It was not built. It needs every node to retain eleven sketches, and a second kind
-of evidence, since a juror that recomputes from other attested inputs than the named ones could be banned as a false accuser.
+at 30% an hour, that takes epochs of about 200 s (calculated). [The sketches of the contributing groups](bugs/withheld-inputs-of-leavers.md) decide such a case, unless one of them is unavailable too.
 
 An overloaded group still raises the alarm if it serves no threshold of jurors for 96 blocks, and over a sixth of its members did not merge those inputs.

@@ -45,7 +45,6 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 - `IgnoreSender` is permanent. No honest trigger is known.
 - A leaver stops following upgrades, and `--hours` has no limit in a paused mesh.
 - Attackers that delay their own proofs can suspend the expiry of open tasks, and so grow the state. Captors of a small group can claim a fault, and cause only a notice.
-- A newcomer that has an audit's snapshot, but not its state, requests the deltas from epoch 0.
 - A rotation back to an earlier admission key makes its revoked invitations valid again.
 - `loom migrate` without `--members` pins the discovered addresses of public volunteers. It refuses a member that has stored empty blocks and then missed two migrations.
 - `loom replay URL` of an earlier release is bound to its trusted checkpoint only if the server answers two requests alike.

@@ -71,3 +71,13 @@ An undecided jury [no longer raises an alarm](audit-alarms.md), and a late audit
 - A secret auditor could replay during the era, but its own tasks fill the epoch. At its low priority it gets 17% of a core (calculated from the scheduler's weights), so it would have to give up its training, which also reveals it.
 
 So a run that ends sooner ends with that audit undecided. The option left is to exchange verdicts and juries after the last block, as late proofs of credit are; nodes would still have to stay for the replay.
+
+Three more options were examined for release 0.5.0, by reasoning only:
+
+| Option | Why not |
+|---|---|
+| Split a case among several pairs | A task's change depends on up to 64 earlier ones, and its sketch on up to 192. So the pair with the era's last sketch still replays the whole era |
+| Let members vouch from the results that they hold | It needs no replay, but a captured group can get its honest members banned first, and then vouches for itself |
+| A third auditor once training has ended | It ends most waits for a silent auditor, but not that for one replay, and attackers approve 6% instead of 2.2% (C) |
+
+A newcomer among the auditors [no longer prolongs the wait](bugs/auditor-requests-bases-singly.md) by needless downloads.

@@ -46,3 +46,4 @@ A leader publishes its template once it has locked the parent, before the parent
   certificate until its view ends can learn the next value and still replace the parent. That looks one honest value ahead and no further, because the value after it
   waits for the parent's commit. If it always succeeded, the `1 / (1 - 2c)` seeds of a share `c` of controlled views would be squared: 2.0 at 15%, 9 at a third,
   and the allowed 16 at 37.5% (calculated). Waiting for the commit would put the template's broadcast on the critical path of every epoch.
+- **A second veto on the audits.** Their rate had no such slack, so the sample [no longer depends on the parent](bugs/parent-redraws-audit-sample.md).

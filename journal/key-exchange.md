@@ -77,7 +77,7 @@ option, and 2.6 kB for the last. Failed views open several times as many.
 None is in use, since the tests in `tests/network/test_neighbors.py` show how little a thief gains:
 
 - **Decryption** yields the target's key prefix and the addresses of both. The next datagrams show that prefix and the public addresses in the clear, and the stolen key may
-  look up any address itself. Only the private addresses behind the routers are new.
+  look up any address itself. Only the private addresses behind the routers were new, and those [now need a session](bugs/private-address-in-lookup.md).
 - **A forged reply** misdirects no message. A public record needs its owner's signature, and any other causes an empty datagram with a short hop limit. The requester asks again.
 - **A forged lookup** makes the directory send a `Connect`, which the holder of that directory's key can send anyway. A handshake then authenticates both sides.
 
@@ -95,7 +95,7 @@ Every lookup waited for a handshake: `Endpoint._is_sessionless` always false. Th
 
 Unlike the first attempt, it kept the cap in every run, at up to 0.19 of the cap more in the worst window. From the first three rows I expected a breach at 2,048 nodes, and was wrong. Only the last row includes training and faults.
 So the cap is no proven obstacle any more. The change still fails two tests in `tests/network/`: a punched path opens too late for `test_punched_path_costs_few_bytes_and_no_handshake_with_the_directory_node`,
-and `test_newcomer_with_one_contact_reaches_every_member` misses one member, which was not traced. It is not adopted yet, and the bug stays open with this fix left to try: trace that test, measure 4,000 nodes under faults, and delete `lookup_datagrams.py`.
+and `test_newcomer_with_one_contact_reaches_every_member` misses one member, which was not traced. It is not adopted: those 15 kB would hide nothing that is still secret.
 
 ## Remaining
 

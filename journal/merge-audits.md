@@ -68,7 +68,7 @@ I had concluded that only a threshold beacon helps. But the veto is worth little
 | After a failed view, sample one merge for certain | `p / m / m`, and a tenth of all epochs fail a view anyway (calculated) |
 | After a failed view, sample all merges | Restores `p / m`, with 1.4 cases per epoch at 4,000 nodes instead of 0.01 (calculated) |
 | Add the skipped beacon values to the sample | Nobody knows a withheld value |
-| Each node samples with its own signature, and reports a hit | No veto at all, for one BLS signature per node and epoch, and a new operation. Not built |
+| Each node samples with its own signature, and reports a hit | One BLS signature per node and epoch, and a new operation. It only moves the veto; see below |
 | **Sample seven blocks later** | No bytes. That leader follows from the beacon of three blocks after the merge |
 
 On the real state transition, with 3 hostile nodes of 16, `p = 0.3` and 3,000 blocks, the group forged only when the next leader was hostile. Before, 17 of 214
@@ -77,6 +77,22 @@ sampling leader only if it leads three blocks in a row, and that leader is then 
 
 Mergers keep the inputs of six more epochs. An upgrade leaves its last seven blocks unsampled, not one. The first version also ended every run three blocks later, which
 the tests of the end caught. Now the fourth block without a task samples the rest, so a forger knows the sampling leader of the last task before an end or a pause.
+
+### Sampling by each node's signature
+
+I had listed this option as free of a veto, which was wrong. A hostile node reports no hit of its own, just as a hostile leader withholds its block. `experiments/private_audit_sampling.py` runs both rules
+for 50,000 epochs of 20 nodes, with modelled signatures, a nominal rate of 0.1, and a coalition that suppresses all that it can (simulated; the standard error is 0.013):
+
+| Hostile nodes | Share of the nominal rate: the leader's signature | Each node's signature |
+|---|---|---|
+| 0 | 1.02 | 1.01 |
+| 15% | 0.88 | 0.87 |
+| 30% | 0.73 | 0.72 |
+
+It would pass the test of the redraw, and catch no more forgeries. It would close only the epochs in which a forger knows the sampling leader, and a lost report would lose its sample. So it was not built into the chain.
+
+Whoever learns a sample from its own secret alone can suppress it. Only a value that the others can compute without it has no veto: a threshold signature, whose keys 4,000 nodes under churn would have to share anew in each era.
+The rate [allows for the veto](../docs/chain.md#audits) instead, so a coalition within the bound is still sampled with `mesh.audit_fraction`.
 
 ## Mergers that have left
 
