@@ -80,11 +80,14 @@ def test_withheld_inputs_raise_an_alarm_and_ban_nobody(monkeypatch):
     members = capture_first_merger(simulation, "forge_merge_and_withhold")
     assert simulation.run_until(lambda: get_state(simulation).audits.dropped_count >= 3, 3000)
     chain = simulation.monitor.chain
+    # They also withhold the inputs of their honest merges. Their restart excuses only those before this epoch.
+    first_epoch = simulation.hosts[members[0]].process.core.services.merge_auditor._first_retained_epoch
+    assert first_epoch <= ATTACK_EPOCH
     for epoch in range(1, get_state(simulation).epoch):
         before, after = chain[epoch].state.audits, chain[epoch + 1].state.audits
         remaining = {(case.epoch, case.role) for case in after.pending}
         ended = [case for case in before.pending if (case.epoch, case.role) not in remaining]
-        attacks = [case for case in ended if case.members == members and case.epoch >= ATTACK_EPOCH]
+        attacks = [case for case in ended if case.members == members and case.epoch >= first_epoch]
         assert after.dropped_count - before.dropped_count == len(attacks)
     assert get_state(simulation).banned == {}
     honest_core = next(host.process.core for host in simulation.hosts if not host.adversary)
