@@ -44,7 +44,7 @@ A second look for release 0.5.0 changed none of these:
 | Attack | Attempt or reason |
 |---|---|
 | False rates of the public parents of symmetric NATs | [A limit on those rates](../relay-slots.md) slowed every healthy quorum, and gained nothing for it under attack (modelled) |
-| An aggregator that does not aggregate | By reasoning: a certificate could name its aggregator, for a signature on the critical path. That identifies only the fastest of the redundant ones, and an honest slower one looks like the attacker. A silent one is already bypassed, and one that acknowledges can forward another's aggregate |
+| An aggregator that does not aggregate | Among ten simulated nodes, epochs took 3.9 to 4.1 s with it and 4.0 to 4.1 s without (three seeds). Demoting aggregators that do not acknowledge changed nothing, since the redundant ones finish before anybody asks. A certificate could name its aggregator, for a signature on the critical path. But that identifies only the fastest one, and an honest slower one looks like the attacker |
 | Evidence of deliveries | By reasoning: only the children see a delivery. Hostile ones would demote honest parents and vouch for their own, and a node can deliver until its rate counts |
 | A source that delivers late lengthens its timeouts | It does so only while no other source has anything to deliver, and an honest one behind this node's slow downlink looks the same. Dropping it after one timeout is [the rule that starved such downloads](starved-downloads.md#a-slow-downlink) |
 | A failed skip excludes an honest source | Exclusions [now expire](source-excluded-for-good.md) while a download stalls |
