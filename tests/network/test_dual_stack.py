@@ -54,7 +54,7 @@ def test_public_node_that_restarts_during_an_outage_of_the_primary_family_keeps_
 
 @pytest.mark.parametrize("is_only_one", [True, False])
 def test_public_node_without_a_primary_route_keeps_its_class_if_no_other_has_both_families(network, is_only_one):
-    founders, _ = start_dual_stack_mesh(network)
+    founders = sorted(start_dual_stack_mesh(network)[0], key=lambda founder: founder.key, reverse=True)
     for founder in founders[: 1 if is_only_one else 2]:
         network.table.entries[founder.key] = PeerEntry(founder.node_key.public_key, combine_levels(PUBLIC, PUBLIC))
     founders[0].set_addressing(founders[0].addressing._replace(ipv4_host=None))
@@ -62,7 +62,6 @@ def test_public_node_without_a_primary_route_keeps_its_class_if_no_other_has_bot
     assert founders[0].endpoint.get_reachability() == combine_levels(PUBLIC if is_only_one else 0, PUBLIC)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each node relies on the other to stay public")
 def test_one_public_node_keeps_its_class_if_all_lose_the_primary_route(network):
     founders, _ = start_dual_stack_mesh(network)
     for founder in founders:

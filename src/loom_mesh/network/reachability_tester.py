@@ -328,11 +328,14 @@ class ReachabilityTester:
         primary_level, secondary_level = split_levels(entry.reachability if entry else 0)
         return primary_level == PUBLIC and secondary_level > 0 and not self.is_outbound_only  # A guess has one level.
 
-    def _is_only_dual_stack_public_node(self) -> bool:
-        """Without its class, members that lack the primary family could not vote for the block that restores it."""
-        table = self._book.get_peer_table()
-        keys = [key for key in table.public_node_keys if split_levels(table.entries[key].reachability)[1] == PUBLIC]
-        return keys == [self._book.key.transport_key]
+    def _is_first_dual_stack_public_node(self) -> bool:
+        """One such node keeps its class, or members without the primary family could vote for no further block.
+
+        All may have lost their routes at once, and none can test the others', so the order of the keys selects it.
+        """
+        table, own_key = self._book.get_peer_table(), self._book.key.transport_key
+        keys = (key for key in table.public_node_keys if split_levels(table.entries[key].reachability)[1] == PUBLIC)
+        return next(itertools.filterfalse(self._paths.is_silent, keys), None) == own_key
 
     def _finish_test(self, test: _Test) -> None:
         paths, previous = self._paths, self._book.own_record
@@ -340,7 +343,7 @@ class ReachabilityTester:
         self._test, self._asked_families = None, self._list_helper_families(test)
         # An outage of the primary family must not turn all public nodes into private ones.
         is_outage = not primary_level and secondary_level and self._was_public()
-        is_outage = is_outage and (self._has_route(0) or self._is_only_dual_stack_public_node())
+        is_outage = is_outage and (self._has_route(0) or self._is_first_dual_stack_public_node())
         if is_outage and not previous:
             self._book.own_record = self._book.stored_own_record
         if is_outage or not (reachability := combine_levels(primary_level, secondary_level)):
