@@ -114,12 +114,15 @@ def test_mesh_continues_while_the_disk_of_its_only_public_node_is_full(seed):
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a registered public node forwards no envelopes")
-def test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_public_node_is_full():
-    simulation, (public, *_), epoch_seconds = start_mesh(node_count=5, symmetric_nat_fraction=0.25)
+@pytest.mark.parametrize("seed", range(3))
+def test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_public_node_is_full(seed):
+    simulation, (public, *_), epoch_seconds = start_mesh(node_count=5, symmetric_nat_fraction=0.25, seed=seed)
     public.disk.is_full = True
-    for _ in range(5):
+    for _ in range(20):
         assert wait_for_block(simulation, 6 * MAX_DELAY_EPOCHS * epoch_seconds)
+    public.disk.is_full = False
+    epoch = simulation.monitor.latest_state.epoch
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))
 
 
 def test_voter_that_lags_by_several_epochs_is_served_once_the_quorum_needs_it():

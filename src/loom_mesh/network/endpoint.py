@@ -197,6 +197,9 @@ class Endpoint:
     def has_relay(self, transport_key: bytes) -> bool:
         return self._relay.find_relay(transport_key) is not None
 
+    def offer_relay(self) -> None:
+        self._relay.send_offers()
+
     def find_contact_address(self, transport_key: bytes) -> Address | None:
         """Return a public node's address. A node that it has contacted first may never fetch its record."""
         session = self._sessions.get_session(transport_key)

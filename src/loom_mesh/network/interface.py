@@ -120,6 +120,9 @@ class Transport(Protocol):
     def has_relay(self, transport_key: bytes) -> bool:
         """Return whether a third node forwards messages to this member, to which no direct path can exist."""
 
+    def offer_relay(self) -> None:
+        """Call regularly while this node cannot store blocks. If it is the only public node, it forwards messages."""
+
     def get_silent_seconds(self, transport_key: bytes) -> float:
         """Return the time since the peer's latest datagram."""
 

@@ -2,6 +2,8 @@
 
 Only a block can register another public node, and members behind symmetric NATs can finalize one only through it. The
 relay forwards a datagram that is encrypted for its target, so it can drop or delay it, but not read or forge it.
+
+The only public node also relays while it cannot store blocks, and so aggregates no votes. It offers that to its peers.
 """
 
 import math
@@ -18,13 +20,15 @@ from loom_mesh.network.paths import MAPPING_SECONDS, MAX_WAIT_SECONDS, PathManag
 from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind
 
-# An envelope is this byte, which starts no MessagePack value, the target's key prefix, and a datagram.
+# An envelope is this byte, which starts no MessagePack value, the target's key prefix, and a datagram. Alone, it is
+# an offer.
 _ENVELOPE_MARKER = b"\xc1"
 _DATAGRAM_OFFSET = len(_ENVELOPE_MARKER) + KEY_PREFIX_BYTES
 _FAILED_ATTEMPT_COUNT = 4
 _MAX_WAITING_MESSAGES = 256
 # Members finalize the block that registers the relay at different times, and those that lack it still send envelopes.
 _TRANSITION_SECONDS = 600.0
+_OFFER_INTERVAL_SECONDS, _OFFER_LIFETIME_SECONDS = 20.0, 120.0
 
 
 class MessageRelay:
@@ -36,6 +40,7 @@ class MessageRelay:
         self._waiting: deque[tuple[float, OutboundMessage]] = deque(maxlen=_MAX_WAITING_MESSAGES)  # For a handshake.
         self._current_relay: Session | None = None  # Of the envelope that is being handled. It carries the replies.
         self._envelope_time = -math.inf  # Of the latest one that arrived while no registered public node answered.
+        self._offer_time = -math.inf  # Of the latest offer that this node has sent or received.
         self._reply_paths: dict[bytes, tuple[Session, float]] = {}  # By author, the relay and time of its last message.
         self._paths, self._book, self._sessions, self._datagram_bytes = (
             paths,
@@ -46,7 +51,7 @@ class MessageRelay:
 
     def find_relay(self, target_key: bytes) -> Session | None:
         """Return a public peer that forwards, if messages to `target_key` need one."""
-        if not self._book.lacks_public_nodes:
+        if not (self._book.lacks_public_nodes or self._has_offer()):
             relay, time = self._reply_paths.get(target_key, (None, -math.inf))
             return relay if self._paths.clock.time() < time + MAPPING_SECONDS else None
         entries = self._book.get_peer_table().entries
@@ -58,7 +63,21 @@ class MessageRelay:
         if is_public(target.reachability) or (can_connect(own.reachability, target.reachability) and not has_failed):
             return None
         keys = (key for key in self._book.list_substitute_directory_keys() if key not in entries)
-        return next(filter(self._paths.is_active, filter(None, map(self._sessions.get_session, keys))), None)
+        relay_keys = keys if self._book.lacks_public_nodes else self._book.get_peer_table().public_node_keys
+        return next(filter(self._paths.is_active, filter(None, map(self._sessions.get_session, relay_keys))), None)
+
+    def send_offers(self) -> None:
+        """Call regularly while this node cannot store blocks."""
+        now, table = self._paths.clock.time(), self._book.get_peer_table()
+        is_only_public_node = table.public_node_keys == [self._book.key.transport_key]
+        if is_only_public_node and now >= self._offer_time + _OFFER_INTERVAL_SECONDS:
+            self._offer_time = now
+            for session in filter(self._paths.is_active, self._sessions):
+                if session.transport_key in table.entries:
+                    self._submit_envelope(session, _ENVELOPE_MARKER, Priority.CONTROL)
+
+    def _has_offer(self) -> bool:
+        return self._paths.clock.time() < self._offer_time + _OFFER_LIFETIME_SECONDS
 
     def try_send_message(self, message: OutboundMessage) -> bool:
         """Return False if the message must take the direct path."""
@@ -92,9 +111,9 @@ class MessageRelay:
             self._handshaker.record_departure(message, None)
 
     def is_envelope(self, payload: bytes) -> bool:
-        return payload.startswith(_ENVELOPE_MARKER) and (
-            self._book.lacks_public_nodes or self._paths.clock.time() < self._envelope_time + _TRANSITION_SECONDS
-        )
+        is_recent = self._paths.clock.time() < max(self._envelope_time, self._offer_time) + _TRANSITION_SECONDS
+        is_expected = self._book.lacks_public_nodes or is_recent or payload == _ENVELOPE_MARKER
+        return is_expected and payload.startswith(_ENVELOPE_MARKER)
 
     def handle_envelope(self, sender: Session, envelope: bytes) -> tuple[bytes, bytes] | None:
         """Return the author's key and the payload if this node is the target. Otherwise forward `envelope`."""
@@ -103,7 +122,9 @@ class MessageRelay:
             return None
         own_key, now = self._book.key.transport_key, self._paths.clock.time()
         self._envelope_time = now if self._book.lacks_public_nodes else self._envelope_time
-        if prefix == own_key[:KEY_PREFIX_BYTES]:
+        if envelope == _ENVELOPE_MARKER:
+            self._offer_time = now if table.public_node_keys == [sender.transport_key] else self._offer_time
+        elif prefix == own_key[:KEY_PREFIX_BYTES]:
             if self._may_relay(sender.transport_key):
                 self._current_relay = sender
                 opened = self._open_datagram(sender, envelope[_DATAGRAM_OFFSET:])

@@ -14,6 +14,7 @@ from loom_mesh.node.pipeline import Pipeline
 from loom_mesh.node.registrar import Registrar
 from loom_mesh.node.services import Services
 from loom_mesh.node.signing_guard import SigningGuard
+from loom_mesh.overlay.effects import StorageFailed
 from loom_mesh.overlay.peers import PeerRestarted
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.sync.catch_up.ledger import LedgerAdvanced
@@ -43,6 +44,7 @@ class Lifecycle:
         services.effects.subscribe(DepartureEnded, self._continue_departure)
         services.effects.subscribe(IntentReported, self._record_peer_intent)
         services.effects.subscribe(PeerRestarted, self._forget_peer_intent)
+        services.effects.subscribe(StorageFailed, lambda _: services.transport.offer_relay())
         services.effects.subscribe(VotingEnded, lambda _: services.votes.stop_signing())
 
     def start(self) -> None:
