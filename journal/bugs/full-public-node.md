@@ -11,13 +11,15 @@
 That alone gave empty blocks for good (simulated): the last public node is never evicted, and it was the only collector of attestations. With one public node, one member that can punch holes is now the last collector.
 Five simulated nodes then lose one epoch of 24 s, and merge in every later one at their usual 3 s.
 
-**Cost.** In a mesh with one public node, a repeated vote for an attestation also goes to that member. Members behind symmetric NATs cannot reach a substitute, so the others must form the quorum.
+**Cost.** In a mesh with one public node, a repeated vote for an attestation also goes to that member.
 
 **Test.** `test_mesh_continues_while_the_disk_of_its_only_public_node_is_full` in `tests/consensus/test_recovery.py`.
 
-**Open.** An independent tester showed on five real nodes that the mesh still halts, until the disk has space, if the quorum needs a member behind a symmetric NAT. That member selects a substitute, but has no path to it:
-`network/relay.py` sends envelopes only through a node outside the registry, and only while no registered public node answers. The full node is registered and answers. A fix must let consensus switch the transport
-of all three nodes to that relay, which was too large for this release. Test: `test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_public_node_is_full`, an expected failure.
+**Second fix.** An independent tester showed on five real nodes that the mesh still halted if the quorum needed a member behind a symmetric NAT. That member selected a substitute, but had no path to it, since only a node
+outside the registry forwarded envelopes. The only public node now offers that to its peers every 20 s while its writes fail. An offer lasts 120 s, and no other node can make one.
+
+Five simulated nodes then finalize every block, on three seeds. About every third one takes 20 to 40 s instead of 3, and most of those are empty: the quorum needs all four members, and the public node still has its roles.
+Test: `test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_public_node_is_full`.
 
 A node whose disk had been full also waited for the next round, because a failed write of the default block was never repeated. It now tries once per epoch:
 `test_node_whose_disk_was_full_votes_for_the_default_block_without_a_further_round`.

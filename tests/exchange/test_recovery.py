@@ -6,7 +6,9 @@ import pytest
 
 from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW
 from loom_mesh.cli.cluster import read_scenario
+from loom_mesh.exchange import service
 from loom_mesh.exchange.channel import Channel
+from loom_mesh.exchange.deadlines import Deadlines
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.exchange.service import Exchange
 from loom_mesh.exchange.streams import get_output_stream
@@ -119,7 +121,7 @@ def test_leases_that_a_restart_loses_are_repeated_before_the_first_exchange(monk
     def is_dropped(exchange, sender, message):
         """No part can be requested, and a process receives no lease before its first block."""
         channel = exchange._channel
-        is_first_lease = isinstance(message, ChunkLease) and channel.local.state.epoch == channel._start_epoch > 0
+        is_first_lease = isinstance(message, ChunkLease) and channel.local.state.epoch == channel.start_epoch > 0
         return is_first_lease or isinstance(message, ChunkRequest)
 
     simulation = start_mesh(monkeypatch, is_dropped, MESH | {"uplink_bits_per_second": 1e6})
@@ -127,6 +129,58 @@ def test_leases_that_a_restart_loses_are_repeated_before_the_first_exchange(monk
     for host in simulation.hosts:
         simulation.restart_process(host, "intact")
     assert count_slices(simulation, range(16, 19)) == [2] * 3
+
+
+@pytest.mark.parametrize("restarted_count", [1, 16])
+def test_leases_wait_for_the_first_block_only_after_a_restart_of_all_nodes(monkeypatch, restarted_count):
+    def record_lease(exchange, sender, message):
+        if isinstance(message, ChunkLease) and not message.is_confirmation and sender == 0 and message.length:
+            lease_epochs.append(simulation.monitor.latest_state.epoch)
+
+    monkeypatch.setattr(service, "MIN_LARGE_MESH_NODE_COUNT", 0)
+    lease_epochs, simulation = [], start_mesh(monkeypatch, record_lease, MESH | {"uplink_bits_per_second": 1e6})
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(12))
+    for host in simulation.hosts[:restarted_count]:
+        simulation.restart_process(host, "intact")
+    lease_epochs.clear()
+    assert count_slices(simulation, range(16, 19)) == [2] * 3
+    assert min(lease_epochs) == (12 if restarted_count == 1 else 13)
+
+
+def test_node_without_a_task_awaits_the_first_delta_after_a_restart_of_all_nodes(monkeypatch):
+    """As the second leader, it would otherwise propose an empty block while the others train."""
+
+    def is_dropped(exchange, sender, message):
+        chain = simulation.monitor.chain
+        return is_training_vote(message, range(9, 12)) and (
+            8 not in chain or simulation.scheduler.now < chain[8].time + 3
+        )
+
+    simulation = start_mesh(monkeypatch, is_dropped, MESH | {"uplink_bits_per_second": 1e6}, training_seconds=20)
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(5))
+    for host in simulation.hosts:
+        simulation.restart_process(host, "intact")
+    simulation.advance_time(0.001)
+    monkeypatch.setattr(simulation.hosts[0].process.core.services.trainer, "start_next_task", lambda: None)
+    monkeypatch.setattr(simulation.hosts[0].process.core.services.trainer, "is_training", lambda _: False)
+    assert count_slices(simulation, range(8, 10)) == [0, 2]
+    events = (item for item in simulation.monitor.records.events if item.name == "delta_ready")
+    assert {item.fields["slice_count"] for item in events if item.fields["epoch"] == 9} == {2}
+
+
+def test_second_merge_requests_a_partial_average_that_the_latest_blocks_lack(monkeypatch):
+    def is_dropped(exchange, sender, message):
+        if isinstance(message, ChunkRequest) and message.action == ChunkAction.SEND:
+            requested_keys.add((sender, message.key))
+        is_push = isinstance(message, Chunk) and (exchange._channel.node_id, message.key) not in requested_keys
+        return is_push and message.key.stream == get_output_stream(output) and message.key.index >= 6
+
+    requested_keys, simulation = set(), start_mesh(monkeypatch, is_dropped, MESH | {"max_fan_in": 2})
+    topology = simulation.monitor.latest_state.assignments[0].era.exchange.topology
+    output = topology.list_inputs(topology.role_count - 1)[1]
+    monkeypatch.setattr(Deadlines, "_is_failing", lambda _, role: role == topology.get_role(output))
+    assert count_slices(simulation, [6]) == [2]
+    assert {item.contributors for item in simulation.monitor.chain[6].entry.manifest} == {b"\x0f"}
 
 
 @pytest.mark.parametrize("has_lost_state", [True, False])

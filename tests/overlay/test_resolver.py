@@ -37,7 +37,7 @@ class Node(Outbox):
         self.key = len(nodes).to_bytes(32)
         nodes[self.key] = self
         self.sent_bytes = self.received_bytes = 0
-        self.queue, self.is_sending, self.sent_counts = [], False, Counter()
+        self.queue, self.is_sending, self.sent_counts, self.throttled_keys = [], False, Counter(), set()
         self.chunks = {ChunkKey(0, index): create_chunk(ChunkKey(0, index)) for index in range(chunk_count)}
         self.budget, account = TrafficBudget(limit_bytes, self), TrafficAccount.SYNC
         self.resolver = Resolver(self, self, account, Peer, Timing(10, 5, 0.3, UPLINK))
@@ -57,6 +57,9 @@ class Node(Outbox):
     def has_partial_message(self, transport_key):
         return False
 
+    def is_throttled(self, transport_key, account):
+        return transport_key in self.throttled_keys
+
     def expect_bytes(self, transport_key, byte_count):
         pass
 
@@ -66,7 +69,7 @@ class Node(Outbox):
                 self.clock.call_later(effect.delay_seconds, effect.handle_expiry)
             case CancelMessages():
                 self.queue = [item for item in self.queue if item[0].tag != effect.tag]
-            case SendMessage():
+            case SendMessage() if effect.receivers[0].transport_key not in self.throttled_keys:
                 size = HEADER_BYTES + len(msgspec.msgpack.encode(effect.message))
                 if effect.is_charged or self.budget.try_spend(effect.account, size):
                     self.queue.append((effect, size))
@@ -141,6 +144,22 @@ def test_silent_holders_in_the_same_round_cost_no_time(scheduler, create_node):
     silent = [create_node(chunk_count=1, rewrite=lambda _: None) for _ in range(2)]
     seconds = measure_download_seconds(scheduler, create_node(), 1, [*silent, create_node(chunk_count=1)])
     assert seconds < CHUNK_BYTES / UPLINK + 0.5
+
+
+def test_holders_that_the_transport_refuses_cost_no_time(scheduler, create_node):
+    node, sources = create_node(), [create_node(chunk_count=1) for _ in range(16)]
+    node.throttled_keys = {source.key for source in sources[:-1]}
+    assert measure_download_seconds(scheduler, node, 1, sources) < CHUNK_BYTES / UPLINK + 0.5
+
+
+def test_backoff_of_queries_ends_at_its_ceiling(scheduler, create_node):
+    node, source = create_node(), create_node()
+    node.resolver.max_query_delay_seconds = 5
+    node.fetch_chunks([0], [source])
+    scheduler.advance_time(80)
+    source.chunks[ChunkKey(0, 0)] = create_chunk(ChunkKey(0, 0))
+    scheduler.advance_time(5 + CHUNK_BYTES / UPLINK + 0.5)
+    assert node.chunks
 
 
 @pytest.mark.parametrize("data", [None, b"corrupt", bytes(2 * CHUNK_BYTES)], ids=["withheld", "corrupt", "oversized"])

@@ -162,6 +162,34 @@ def test_rounds_of_an_overdue_epoch_rarely_poll_other_nodes_than_neighbors(sent_
     assert not any(stranger_counts[:-1]) and stranger_counts[-1] > 0
 
 
+def start_follower(monkeypatch):
+    """Return a mesh, and a current node that never registers."""
+    simulation = start_mesh(8, node_count=7)
+    core = simulation.admit_host().process.core
+    monkeypatch.setattr(core.membership, "submit_registration", lambda *_: None)
+    assert simulation.run_until(lambda: core.ledger.is_caught_up and core.tip.state.epoch > 16)
+    return simulation, core
+
+
+def test_node_that_follows_by_downloads_keeps_the_paths_to_its_servers(monkeypatch):
+    simulation, core = start_follower(monkeypatch)
+    sync = core.services.sync
+    server = next(reversed(sync._recent_servers._reply_epochs))
+    simulation.advance_time(core.local.timing.epoch_seconds)
+    assert server in core.transport._meter.neighbor_keys
+    assert sync._channels[Stream.ENTRY]._sources[0] in core.transport._meter.neighbor_keys
+
+
+def test_unregistered_node_keeps_polling_in_a_slow_epoch(monkeypatch, sent_messages):
+    simulation, core = start_follower(monkeypatch)
+    for host in simulation.hosts[:7]:
+        monkeypatch.setattr(host.process.core.consensus, "enable_signing", lambda: None)
+    simulation.advance_time(4 * (epoch_seconds := core.local.timing.epoch_seconds))
+    round_count = core.services.poller._round_count
+    simulation.advance_time(2 * epoch_seconds)
+    assert core.services.poller._round_count >= round_count + 4
+
+
 def test_epochs_are_scarce_once_half_of_the_registry_has_lost_or_missed_them():
     archive = start_mesh(0).hosts[0].process.core.archive
     state = replace(archive.rules.create_initial_state(), epoch=40)

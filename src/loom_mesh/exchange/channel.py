@@ -66,7 +66,7 @@ class Channel:
         self.finalization_time = outbox.time()  # Of the latest block.
         self.has_failed_view = False  # Since then.
         self.latest_epoch_seconds = math.inf  # Infinite if that block lacks a delta, so that it measured no exchange.
-        self._start_epoch = local.state.epoch  # Of this process.
+        self.start_epoch = local.state.epoch  # Of this process.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
@@ -143,7 +143,7 @@ class Channel:
         state, era = self.local.state, assignment.era
         non_merging_nodes = self.peers.non_merging_nodes
         # After a catch-up, the parents would push the inputs of all open epochs in one window.
-        is_under_way = state.epoch > self._start_epoch and assignment.epoch < state.assignments[-1].epoch
+        is_under_way = state.epoch > self.start_epoch and assignment.epoch < state.assignments[-1].epoch
         if (is_under_way or self.node_id in non_merging_nodes) and schedule.has_reserves(self.node_id):
             return False
         merges = (merge for merge, group in enumerate(assignment.mergers) if self.node_id in era.groups[group])

@@ -67,6 +67,9 @@ class InputSet:
             for other in self._missing.keys() - self._unlikely_outputs:
                 if not self._deadlines.is_pending(other):
                     self.expect_output(other, now)
+        if self._missing.keys() <= self._unlikely_outputs and channel.is_partial_average(route.key.stream):
+            for other in self._missing:  # If it exists and reaches only some mergers, their votes split.
+                self.expect_output(other, -math.inf)
         self.start_deadline()
 
     def record_offer(self, stream: int) -> None:

@@ -98,8 +98,7 @@ class Lifecycle:
         self._signing.handle_confirmed_ledger()
         self._services.trainer.start_next_task()
         self._services.membership.send_claims()  # A node that was not caught up at its latest block has sent none.
-        if effect.is_paused:
-            self._services.exchange.handle_pause()
+        self._services.exchange.handle_confirmation(effect.is_paused)
 
     def _handle_entries(self, _: LedgerAdvanced) -> None:
         if self._services.ledger.state.epoch != self._services.tip.state.epoch:

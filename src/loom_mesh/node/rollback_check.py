@@ -132,7 +132,7 @@ class RollbackCheck:
             ):
                 self._votes.discard_log()
         if report.certificate:
-            self._apply_certificate(local, report.certificate)
+            self._apply_certificate(local, peer, report.certificate)
         if self._pending_queries.pop(peer, None) is None:
             return
         self._needs_answer &= local.state.find_node_id(peer.transport_key) not in local.state.registry
@@ -150,7 +150,7 @@ class RollbackCheck:
             self.handle_claim(peer, report.latest_epoch)
         self._end_if_complete()
 
-    def _apply_certificate(self, local: LocalState, certificate: Certificate) -> None:
+    def _apply_certificate(self, local: LocalState, peer: Peer, certificate: Certificate) -> None:
         """A lock restores the one that this node may have lost, and a commit ends the epoch."""
         state, instance = local.state, self._consensus.instance
         if instance is None or certificate.topic.epoch != state.epoch + 1:
@@ -159,7 +159,7 @@ class RollbackCheck:
             certificate, state.registry, instance.quorum
         ):
             self._votes.discard_log()
-        instance.handle_certificate(None, certificate)
+        instance.handle_certificate(state.find_node_id(peer.transport_key), certificate)
 
     def handle_claim(self, peer: Peer, epoch: int) -> None:
         """`peer` has named `epoch` as its latest, in a poll or a reply."""

@@ -7,10 +7,10 @@ from loom_mesh.sync.downloads import Channel
 
 
 class BlobFetcher:
-    def __init__(self, outbox: Outbox, channel: Channel) -> None:
+    def __init__(self, outbox: Outbox, channel: Channel, tip_epoch: int) -> None:
         self._outbox, self._channel = outbox, channel
         self._callbacks: dict[bytes, dict[Callable[[bytes], None], None]] = {}
-        self.tip_epoch = 0
+        self.tip_epoch = tip_epoch
 
     def fetch_blob(self, digest: bytes, max_bytes: int, on_stored: Callable[[bytes], None], epoch: int = 0) -> None:
         """Call `on_stored(digest)` once the blob is synced. It belongs to `epoch`, by default the one after the tip."""

@@ -36,6 +36,7 @@ from loom_mesh.sync.history.replicas import Holder
 from loom_mesh.sync.history.retired_run import CurrentRun, RetiredEpochs, RetiredRun
 from loom_mesh.sync.history.server import HistoryServer
 from loom_mesh.sync.peers import insert_bounded
+from loom_mesh.sync.recent_servers import RecentServers
 from loom_mesh.sync.server_roles import count_relayed_operation_bytes, find_busy_nodes, has_many_servers
 from loom_mesh.sync.sources import MAX_APPLICANT_COUNT, SourceSelector
 from loom_mesh.sync.streams import HISTORY_STREAMS, Stream
@@ -44,6 +45,7 @@ DOWNLOAD_TIMEOUT_EPOCHS = 16
 DOWNLOAD_TIMEOUT_RENEWALS = 4  # In a pause, servers get new bytes only from renewals.
 BACKGROUND_RATE_SHARE = 0.5  # The exchange pre-empts these transfers, so shorter timeouts would discard many.
 ENTRY_SIZE_RATIO = 3  # The bound on an entry, from which its timeout follows, over a typical entry.
+MAX_QUERY_DELAY_EPOCHS = 0.5  # Among many servers. No block resets the backoff of a node that lacks the latest one.
 REQUERY_EPOCHS = 2  # Servers repeat their offers to a long download in every epoch.
 
 
@@ -76,10 +78,13 @@ class SyncService:
             resolver = Resolver(outbox, transport, account, Peer, local.timing, self._count_reserved_bytes)
             resolver.reply_order = reply_order
             self._channels[stream] = Channel(resolver, stream)
+        self._recent_servers = RecentServers(outbox)
+        for stream in (Stream.ENTRY, Stream.DELTA):
+            self._channels[stream].resolver.on_reply = self._record_reply
         self._channels[Stream.STATE].decompress_blob = FounderDictionary(local.rules.genesis).decompress_chunk
         tip_epoch = local.state.epoch if has_weights else -1
         self.ledger = Ledger(outbox, local, archive, self._channels, trusted_checkpoint, tip_epoch)
-        self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA])
+        self.fetcher = BlobFetcher(outbox, self._channels[Stream.DELTA], local.state.epoch)
         snapshots = self._channels[Stream.SNAPSHOT]
         self.weights = WeightSync(outbox, archive, learner, self.ledger, self.fetcher, snapshots, checkpoint_bytes)
         replica = LiveReplica(archive)
@@ -151,6 +156,7 @@ class SyncService:
         for handover in self._list_handovers():
             handover.handle_finalization(local)
         self.ledger.tip_epoch = self.fetcher.tip_epoch = local.state.epoch
+        self._recent_servers.declare_peers(local.state, self.ledger.state.epoch)
         self._update_budget()
         if local.state.epoch == self.ledger.state.epoch:
             self._handle_tick()
@@ -243,6 +249,11 @@ class SyncService:
             return ledger.estimate_latest_epoch() <= ledger.state.epoch
         return ledger.is_caught_up and ledger.state.epoch - ledger.tip_epoch <= MAX_VOTER_LAG_EPOCHS
 
+    def _record_reply(self, server: bytes) -> None:
+        if has_many_servers(self.ledger.state):
+            self._recent_servers.record_reply(server, self.ledger.state.epoch)
+            self._recent_servers.declare_peers(self._local.state, self.ledger.state.epoch)
+
     def _count_reserved_bytes(self, key: ChunkKey) -> int:
         return self._history_server.count_reserved_bytes(key) if key.stream in HISTORY_STREAMS else 0
 
@@ -261,6 +272,8 @@ class SyncService:
             factor = BACKGROUND_RATE_SHARE if is_background else ENTRY_SIZE_RATIO if stream == Stream.ENTRY else 1
             rate = factor * self._local.plan.uplink_bytes_per_second
             channel.resolver.query_interval_seconds = REQUERY_EPOCHS * timing.epoch_seconds * is_background
+            if has_many_servers(self.ledger.state) and stream in (Stream.ENTRY, Stream.DELTA) and is_near:
+                channel.resolver.max_query_delay_seconds = MAX_QUERY_DELAY_EPOCHS * timing.epoch_seconds
             channel.resolver.timing = dataclasses.replace(timing, uplink_bytes_per_second=rate)
             channel.expire_exclusions(self._outbox.time(), self._get_timeout_seconds())
         if (
@@ -318,9 +331,10 @@ class SyncService:
             sources = self._sources.list_sources(state, is_stale, is_bulk)
         if is_stale or not ledger.has_trusted_epoch():
             sources = self._sources.drop_silent_sources(sources)
+        sources = self._recent_servers.sort_sources(sources)
         for stream in (Stream.ENTRY,) if ledger.is_caught_up else (Stream.ENTRY, Stream.BLOCK, Stream.STATE):
             self._channels[stream].set_sources(sources)
-        sources = self._sources.list_sources(state, is_stale, is_bulk)
+        sources = self._recent_servers.sort_sources(self._sources.list_sources(state, is_stale, is_bulk))
         if not ledger.estimate_latest_epoch():  # The node that has created a successor need not be a founder.
             sources = [*self._sources.applicants, *sources]
         for stream in (Stream.DELTA, Stream.SNAPSHOT):

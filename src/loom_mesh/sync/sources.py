@@ -20,6 +20,12 @@ STATE_SOURCE_RATIO = 3  # Other sources per public one. Nodes behind symmetric N
 NODES_PER_REFRESH_EPOCH = 128  # Listing the members takes linear time, and a few stale ones cost little.
 
 
+def _interleave_keys(keys: list[bytes], other_keys: list[bytes], other_count: int) -> list[bytes]:
+    """Put `other_count` of `other_keys` after each of `keys`."""
+    rows = itertools.zip_longest(keys, *[iter(other_keys)] * other_count)
+    return list(dict.fromkeys(filter(None, itertools.chain.from_iterable(rows))))
+
+
 class SourceSelector:
     def __init__(self, transport: Transport, own_key: bytes, planned_bytes_per_second: float) -> None:
         self._transport, self._own_key, self._planned_bytes_per_second = transport, own_key, planned_bytes_per_second
@@ -40,10 +46,11 @@ class SourceSelector:
         )
         if is_bulk and has_path and len(self._other_keys) > min(MAX_SOURCE_COUNT, 2 * len(self._public_keys)):
             keys = self._other_keys[: 2 * MAX_SOURCE_COUNT]
+        elif has_many_servers(state) and not (is_bulk or is_stale):  # In a slow epoch, few public nodes have bytes.
+            keys = _interleave_keys(self._other_keys[:MAX_SOURCE_COUNT], self._public_keys[:MAX_SOURCE_COUNT], 1)
+            keys = [*self.neighbors[:MAX_NEIGHBOR_COUNT], *self.claimants, *keys]
         else:
             keys = [*self.claimants, *self._public_keys[:MAX_SOURCE_COUNT], *self._other_keys[:MAX_SOURCE_COUNT]]
-            if has_many_servers(state) and not (is_bulk or is_stale):
-                keys = self.neighbors[:MAX_NEIGHBOR_COUNT] + keys
         keys += filter(self._transport.has_relay, self._unconnectable_keys[:MAX_SOURCE_COUNT])
         contacts = self._transport.list_contacts()[: MAX_SOURCE_COUNT // 2] if is_stale or not keys else []
         return [key for key in dict.fromkeys(contacts + keys) if key != self._own_key]
@@ -51,11 +58,9 @@ class SourceSelector:
     def list_ledger_sources(self, state: ChainState, is_stale: bool) -> list[bytes]:
         """For a ledger that is far behind. Its directory nodes may have left, so some sources need no lookup."""
         sources = self.list_sources(state, is_stale, is_bulk=False)
-        if not has_many_servers(state):
+        if not (is_stale and has_many_servers(state)):
             return sources
-        others = iter(self._other_keys[:MAX_SOURCE_COUNT])
-        rows = itertools.zip_longest(sources, *[others] * (STATE_SOURCE_RATIO if is_stale else 1))
-        return list(dict.fromkeys(filter(None, itertools.chain.from_iterable(rows))))
+        return _interleave_keys(sources, self._other_keys[:MAX_SOURCE_COUNT], STATE_SOURCE_RATIO)
 
     def drop_silent_sources(self, sources: list[bytes]) -> list[bytes]:
         """A download queries all sources in turn, so the departed members of an old state would hide the live peers.

@@ -15,6 +15,7 @@ from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import Poll, PollReply, UnloggedPollReply
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.overlay.progress import Progress
 from loom_mesh.overlay.timers import Timers
 from loom_mesh.overlay.timing import MIN_EPOCH_SHARE, TimingEstimator
 from loom_mesh.sync.catch_up.ledger import MAX_REGISTRATION_LAG_EPOCHS, Ledger
@@ -44,7 +45,7 @@ NEIGHBOR_ROUND_COUNT = 3  # After a slow epoch all nodes poll at once, and each 
 OVERDUE_ROUND_INTERVAL = 6  # Such rounds also ask a public node, in case all neighbors are behind or hostile.
 POLLS_PER_INTRODUCTION = 8
 # In epoch durations.
-FOLLOWING_INTERVAL = 0.3
+FOLLOWING_INTERVAL, MAX_FOLLOWING_INTERVAL = 0.3, 0.4
 PARTITION_GRACE = 0.5  # Once the tip is overdue by this much, it takes more confirmations.
 DOWNLOAD_TIMEOUT = 2
 
@@ -409,10 +410,18 @@ class Poller:
                 or self._local.node_id not in state.registry  # Nothing is broadcast to it.
             )
         max_delay = math.inf if ledger.is_caught_up else max(delay, timing.epoch_seconds)
+        if self._is_following_by_polls():
+            max_delay = max(delay, MAX_FOLLOWING_INTERVAL * timing.epoch_seconds)
         delay = min(max_delay, timing.compute_backoff_seconds(delay, self._round_count // 2))
         self._timers.schedule("tick", delay, self._handle_tick)
         if poll_count:
             self._poll_peers(poll_count)
+
+    def _is_following_by_polls(self) -> bool:
+        """Any block may register this node, and the quorum counts it from then on. Many peers share such polls."""
+        local = self._local
+        is_running = local.progress.get_state() is not Progress.PAUSED and has_many_servers(local.state)
+        return is_running and self._ledger.is_caught_up and local.node_id not in local.state.registry
 
     def _get_max_round_count(self) -> int:
         """In a slow epoch, all nodes poll at once."""
