@@ -20,9 +20,9 @@ from loom_mesh.network.paths import MAPPING_SECONDS, MAX_WAIT_SECONDS, PathManag
 from loom_mesh.network.sessions import Session
 from loom_mesh.network.wire import Kind
 
-# An envelope is this byte, which starts no MessagePack value, the target's key prefix, and a datagram. Alone, it is
-# an offer.
+# An envelope is this byte, which starts no MessagePack value, the target's key prefix, and a datagram.
 _ENVELOPE_MARKER = b"\xc1"
+_OFFER = _ENVELOPE_MARKER + b"offer"  # Shorter than any envelope.
 _DATAGRAM_OFFSET = len(_ENVELOPE_MARKER) + KEY_PREFIX_BYTES
 _FAILED_ATTEMPT_COUNT = 4
 _MAX_WAITING_MESSAGES = 256
@@ -74,7 +74,7 @@ class MessageRelay:
             self._offer_time = now
             for session in filter(self._paths.is_active, self._sessions):
                 if session.transport_key in table.entries:
-                    self._submit_envelope(session, _ENVELOPE_MARKER, Priority.CONTROL)
+                    self._submit_envelope(session, _OFFER, Priority.CONTROL)
 
     def _has_offer(self) -> bool:
         return self._paths.clock.time() < self._offer_time + _OFFER_LIFETIME_SECONDS
@@ -112,7 +112,7 @@ class MessageRelay:
 
     def is_envelope(self, payload: bytes) -> bool:
         is_recent = self._paths.clock.time() < max(self._envelope_time, self._offer_time) + _TRANSITION_SECONDS
-        is_expected = self._book.lacks_public_nodes or is_recent or payload == _ENVELOPE_MARKER
+        is_expected = self._book.lacks_public_nodes or is_recent or payload == _OFFER
         return is_expected and payload.startswith(_ENVELOPE_MARKER)
 
     def handle_envelope(self, sender: Session, envelope: bytes) -> tuple[bytes, bytes] | None:
@@ -122,7 +122,7 @@ class MessageRelay:
             return None
         own_key, now = self._book.key.transport_key, self._paths.clock.time()
         self._envelope_time = now if self._book.lacks_public_nodes else self._envelope_time
-        if envelope == _ENVELOPE_MARKER:
+        if envelope == _OFFER:
             self._offer_time = now if table.public_node_keys == [sender.transport_key] else self._offer_time
         elif prefix == own_key[:KEY_PREFIX_BYTES]:
             if self._may_relay(sender.transport_key):
