@@ -3,6 +3,7 @@
 import argparse
 import errno
 import shutil
+from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
@@ -27,6 +28,7 @@ from loom_mesh.chain.signing import build_operation_message, build_vote_message
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.chain.transition import ChainRules
+from loom_mesh.cli.files import write_json
 from loom_mesh.cli.migration import upgrade
 from loom_mesh.cli.steering_changes import describe_withdrawn_steering
 from loom_mesh.crypto.hashing import hash_values
@@ -244,3 +246,17 @@ def test_upgrade_outlasts_a_full_disk_or_an_outage(handed_directory, monkeypatch
     monkeypatch.setattr(upgrade, "commit_successor", Mock(side_effect=error))
     monkeypatch.setattr(upgrade, "time", Mock(sleep=end_fault))
     assert has_log_after_upgrade(handed_directory) and str(error) in reasons[0]
+
+
+def test_upgraded_directory_refuses_options_that_name_an_unrelated_run(ended_chain, monkeypatch, run_loom):
+    monkeypatch.setattr(upgrade, "PROTOCOL_VERSION", 5)
+    monkeypatch.setattr("loom_mesh.cli.node.check_admission", Mock(side_effect=ValueError("options were accepted")))
+    monkeypatch.setattr("loom_mesh.cli.node.find_later_executable", lambda _: None)
+    directory, genesis = ended_chain.directory, ended_chain.genesis
+    UpgradeRecords(directory, genesis.run_id).write_record(RecordKind.END, encode_latest_block(ended_chain))
+    prepare_takeover(ended_chain, 2)
+    has_log_after_upgrade(directory)
+    for named, expected in ((genesis, "options were accepted"), (replace(genesis, seed=b"other"), "is for run")):
+        write_json(Path("named.json"), named)
+        for option in ("", f"--run-id {named.run_id.hex()}"):
+            assert expected in run_loom(f"node --genesis named.json {option} --data-directory", directory.path).stderr

@@ -1,5 +1,6 @@
 """Runs the node in the data directory given as the argument, with a learner that hashes instead of training."""
 
+import asyncio
 import sys
 from pathlib import Path
 
@@ -31,10 +32,23 @@ class DamagingCore(NodeCore):
         self.apply_effects()
 
 
+class UnreadableEntryCore(NodeCore):
+    """The process's first departure reads an entry whose checksum fails."""
+
+    has_failed = False
+
+    def leave_mesh(self):
+        if not self.has_failed:
+            UnreadableEntryCore.has_failed = True
+            asyncio.get_running_loop().call_soon(self.archive.read_entry, 10**6)
+        super().leave_mesh()
+
+
 if __name__ == "__main__":
     options = NodeOptions(
         Path(sys.argv[1]), api_address=("127.0.0.1", 0), loss_interval_epochs=int("--evaluate" in sys.argv)
     )
     genesis = read_genesis(DataDirectory(options.data_directory))
-    create_core = DamagingCore if "--damage-on-departure" in sys.argv else NodeCore
+    cores = {"--damage-on-departure": DamagingCore, "--unreadable-entry": UnreadableEntryCore}
+    create_core = cores.get(sys.argv[-1], NodeCore)
     run_node(options, NodeComponents(learner=ConstantLossLearner(20_000), create_core=create_core))

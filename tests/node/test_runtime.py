@@ -206,10 +206,11 @@ def test_data_directory_is_exclusive_and_signals_stop_a_node_cleanly(nodes):
 
 
 @pytest.mark.slow
-def test_damaged_store_does_not_cancel_a_stop(nodes):
+@pytest.mark.parametrize("option", ["--damage-on-departure", "--unreadable-entry"])
+def test_damaged_store_does_not_cancel_a_stop(nodes, option):
     node = nodes[0]
     node.stop_process()
-    node.command.append("--damage-on-departure")
+    node.command.append(option)
     node.start_process()
     node.wait_for_epoch(nodes[1].get_latest_epoch() + 4)
     assert node.stop_process(signal.SIGTERM) == 0

@@ -8,7 +8,7 @@ from loom_mesh.chain.genesis import GENESIS_VERSION, Genesis
 from loom_mesh.cli.files import read_json
 from loom_mesh.cli.options import parse_path
 from loom_mesh.learning.data.urls import is_url, redact_url
-from loom_mesh.node.data_directory import read_genesis_header
+from loom_mesh.node.data_directory import GenesisHeader, read_genesis_header
 
 FIRST_RELEASED_VERSION = 2  # A member file or a ticket that is passed by mistake has version 1.
 SUCCESSOR_OPTIONS = "--genesis URL --run-id ID"
@@ -52,3 +52,13 @@ def read_named_genesis(arguments: argparse.Namespace, stored: Genesis | None = N
     if run_id and genesis.run_id.hex() != run_id:
         raise ValueError(f"{redact_url(location)} has the genesis of run {genesis.run_id.hex()}, expected {run_id=}")
     return genesis
+
+
+def omit_earlier_genesis(arguments: argparse.Namespace, stored: GenesisHeader) -> None:
+    """After an upgrade, the command of a service still names a run that the `stored` one continues."""
+    location, run_id = arguments.genesis, arguments.run_id
+    if location and not (run_id or is_url(location)):
+        is_earlier = is_earlier_version(read_genesis_header(path := parse_path(location)).version)
+        run_id = None if is_earlier else read_json(path, Genesis).run_id.hex()
+    if not run_id or run_id.lower() in map(bytes.hex, stored.ancestor_run_ids):
+        arguments.genesis = arguments.run_id = None

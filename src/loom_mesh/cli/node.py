@@ -17,6 +17,7 @@ from loom_mesh.api.status import ACTIVE_PHASES, NodeStatus, describe_loss
 from loom_mesh.chain.genesis import Genesis
 from loom_mesh.cli.data_locations import store_data_locations
 from loom_mesh.cli.formatting import escape_text, format_bytes
+from loom_mesh.cli.genesis_option import omit_earlier_genesis
 from loom_mesh.cli.interruptions import interrupt_unless_ignored, is_interruption
 from loom_mesh.cli.invitation_line import (
     add_invitation_options,
@@ -163,8 +164,8 @@ def _run_node(arguments: argparse.Namespace, directory: DataDirectory) -> bool:
         if directory.active_release_path.exists() and directory.genesis_path.exists():
             from loom_mesh.cli.migration.upgrade import complete_upgrade
 
-            arguments.genesis = arguments.run_id = None  # The command of a service still names the first run.
-            complete_upgrade(directory, key, arguments)
+            complete_upgrade(directory, key, argparse.Namespace(**vars(arguments) | {"genesis": None, "run_id": None}))
+            omit_earlier_genesis(arguments, directory.read_genesis_header())
         files = read_run_files(arguments, directory)
         files = redeem_invitation(invitation, key, files) if invitation else files
         if files is None:

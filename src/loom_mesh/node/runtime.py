@@ -21,7 +21,7 @@ from loom_mesh.chain.genesis import Genesis
 from loom_mesh.chain.planner import create_epoch_settings
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.keys import NodeKey
-from loom_mesh.errors import ChainError
+from loom_mesh.errors import ChainError, MissingRecordError
 from loom_mesh.learning.data.config import DataError, DataUnavailableError, find_temporary_outage
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.endpoint import Endpoint
@@ -108,6 +108,7 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
         rules = components.rules or ChainRules(read_genesis(directory))
         ticket = read_ticket(directory)
         pending_stop: StopReason | None = None  # Of a departure that a damaged store has interrupted.
+        damaged_epochs: set[int] = set()  # A new core fetches their records again.
         while True:
             with directory.open_store() as store:
                 bind_store(store, rules.genesis)
@@ -116,7 +117,9 @@ def run_node(options: NodeOptions, components: NodeComponents | None = None) -> 
                     with use_vote_log(directory, store):
                         return process.run_until_stopped(rules, key, ticket)
                 except (CorruptStoreError, ChainError) as error:
-                    if pending_stop or not store.is_corrupt:
+                    if isinstance(error, MissingRecordError) and error.epoch not in damaged_epochs:
+                        damaged_epochs.add(error.epoch)
+                    elif pending_stop or not store.is_corrupt:
                         raise
                     pending_stop = process.get_requested_stop()
                     # Synced writes may be lost, so the core must derive its state from the disk again.
