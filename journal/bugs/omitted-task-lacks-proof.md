@@ -19,7 +19,24 @@ and the first receipt puts them into the table of open credit. A leaver waits wh
 
 **Cost.** Six bytes in a first receipt for each omitted update, and none otherwise. Among 4,000 nodes with 96% of the updates merged, that is 15 of a body's 3,700 bytes (calculated). The chain's rules changed.
 
-**Open.** If the period never gets a receipt, because too few attesters remain or a migration comes first, an omitted last task still has no proof:
-`test_omitted_task_has_a_proof_although_its_period_gets_no_receipt`.
+**Tests.** `test_first_receipt_supplies_the_commitment_of_an_omitted_task` in `tests/chain/test_result_proofs.py`, and `test_crashed_node_proves_a_last_task_that_its_block_omitted`.
 
-**Tests.** `test_first_receipt_supplies_the_commitment_of_an_omitted_task` and the next ones in `tests/chain/test_result_proofs.py`, and `test_crashed_node_proves_a_last_task_that_its_block_omitted`.
+## Without a receipt
+
+If too few attesters remain, or a migration comes first, the period gets no receipt. Its members then send proofs of their own.
+
+**Fix.** Such a proof carries the commitments that its row lacks for the prover's earlier tasks. A witness knows a later result of that row, so it could credit those tasks to any key anyway.
+The row keeps them apart from the attested commitments. In one table, a false one would have displaced the later commitment, on which the other members rely.
+A proof counts even if it only adds such a commitment, so the nodes of a finished run agree whatever the order of arrival.
+
+**Cost.** Seven bytes in a proof for each omitted task, and one byte per row of the state. The chain's rules changed.
+
+**Open.** The task still has no proof if, besides the receipt, one of these fails:
+
+| Case | What a fix would need |
+|---|---|
+| No partner ever proves a later task, or a hostile one is first with a false commitment | Every statement carries the commitments of the eight previous tasks, since a group cannot know yet which a block omits. That is 3 kB per manifest with 64 groups (calculated), as much as a body. Not built |
+| The task ends its offset window, and its own attestation does not reach the chain | The same. A result of the next window does not depend on it, so one witness could credit a task that nobody ran |
+
+**Tests.** `test_proof_of_a_partner_makes_an_omitted_task_provable_without_a_receipt` and the next ones, the last of which is an expected failure,
+and `test_omitted_last_task_earns_credit_although_its_group_produces_no_receipt`.

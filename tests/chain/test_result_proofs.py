@@ -14,7 +14,7 @@ from loom_mesh.crypto.keys import derive_update_key, sign_with_update
 from loom_mesh.learning.interface import Update
 from loom_mesh.learning.window import OFFSET_WINDOW_EPOCHS
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.proofs import create_late_proof, has_pending_credit
+from loom_mesh.membership.proofs import create_late_proof, has_pending_credit, iterate_due_proofs
 from tests.chain.test_credit_and_bans import create_receipt
 from tests.chain.test_successor import use_provable_commitments
 
@@ -154,9 +154,51 @@ def test_omitted_result_is_pending_until_its_residual_is_cleared(chain):
     assert not all(is_pending() for _ in range(MAX_OMITTED_EPOCHS))
 
 
-def test_omitted_task_has_a_proof_although_its_period_gets_no_receipt(request, chain):
+def create_due_proof(chain, node_id, last_epoch):
+    """Return the proof of a member that ran the tasks up to `last_epoch`."""
+    results = {epoch: TaskResult(0, chain.get_change_hash(epoch, 0)) for epoch in range(1, last_epoch + 1)}
+    local = SimpleNamespace(state=chain.state, node_id=node_id, key=chain.keys[node_id])
+    return next(iterate_due_proofs(local, results, is_leaving=True))
+
+
+@pytest.mark.parametrize(("first_wait", "second_wait"), [(1, 0), (1, 100), (30, 0)])
+def test_proof_of_a_partner_makes_an_omitted_task_provable_without_a_receipt(chain, first_wait, second_wait):
+    owner, partner, *_ = chain.append_block(omitted_groups=[0]).assignments[0].groups[0]
+    chain.append_block(chain.create_departure(owner))
+    append_blocks(chain, first_wait)
+    assert create_due_proof(chain, owner, 5).epoch == 4
+    proof = create_due_proof(chain, partner, 6)
+    assert not any(chain.is_accepted(replace(proof, witnessed_commitments=item)) for item in (b"", bytes(7)))
+    assert chain.append_block(proof).credits[partner] == 6 and not chain.is_accepted(proof)
+    append_blocks(chain, second_wait)
+    assert not chain.is_accepted(create_proof(chain, owner, 5, secret=bytes(32)))
+    assert chain.append_block(create_due_proof(chain, owner, 5)).credits[owner] == 5
+    assert decode_state(chain.state.encode_fields()).state_root == chain.state.state_root
+
+
+def test_partner_witnesses_an_omitted_task_although_another_proof_has_credited_it(chain):
+    owner, partner, *_ = chain.append_block(omitted_groups=[0]).assignments[0].groups[0]
+    chain.append_block()
+    proof = create_due_proof(chain, partner, 6)
+    assert chain.append_block(create_proof(chain, partner, 6), proof).credits[partner] == 6
+    assert chain.append_block(create_proof(chain, owner, 5)).credits[owner] == 5
+
+
+@pytest.mark.parametrize("packed", [b"\x04" + bytes(6), b"\x03" + bytes(6), b"\xff" + bytes(6), bytes(3)])
+def test_false_witness_blocks_no_proof_that_an_attested_commitment_allows(chain, packed):
+    owner, witness, member, *_ = chain.append_block(omitted_groups=[0]).assignments[0].groups[0]
+    append_blocks(chain, 30)
+    chain.append_block(
+        create_late_proof(chain.state.get_key_hash(witness), 6, TaskResult(0, chain.get_change_hash(6, 0)), packed)
+    )
+    append_blocks(chain, VISIT_INTERVAL_EPOCHS)
+    credits = chain.append_block(create_due_proof(chain, owner, 5), create_due_proof(chain, member, 6)).credits
+    assert credits[owner] >= 4 and credits[member] == 6
+
+
+def test_omitted_task_has_a_proof_although_no_partner_proves_a_later_one(request, chain):
     node_id = chain.append_block(omitted_groups=[0]).assignments[0].groups[0][0]
     append_blocks(chain, 30)
-    reason = "only a receipt supplies the commitment of an omitted task"
+    reason = "only a receipt or a partner's proof supplies the commitment of an omitted task"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert chain.is_accepted(create_proof(chain, node_id, 5))

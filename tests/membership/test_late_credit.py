@@ -157,6 +157,51 @@ def test_followers_restore_late_credit_that_the_migrating_node_did_not_know(monk
     simulation.stop_process(simulation.hosts[5])
     assert simulation.get_credit(owner) < task_count
     assert simulation.run_until(lambda: read_credit(simulation.hosts[0], owner) == task_count, 60)
+    assert is_finished or simulation.run_until(lambda: simulation.get_credit(owner) == task_count, 60)
+
+
+def test_credit_does_not_fall_in_a_successor_whose_genesis_lacks_late_proofs(monkeypatch):
+    old = start_simulation(final_epoch=14)
+    (task_count,) = crash_hosts(old, [old.hosts[5]])
+    assert old.run_until(lambda: old.monitor.latest_state.is_finished)
+    old.start_process(old.hosts[5])
+    assert old.run_until(lambda: all(read_credit(host, old.hosts[5]) == task_count for host in old.hosts), 300)
+    simulation = migrate_simulation(monkeypatch, old)
+    for host in simulation.hosts:
+        simulation.restart_process(host, "intact")
+    simulation.advance_time(0.1)
+    owner, reader = simulation.hosts[5], NodeReader(simulation.hosts[0].process.core)
+    assert simulation.get_credit(owner) < task_count
+
+    def is_credit_complete():
+        assert owner.process.core.get_status().credit == task_count
+        assert reader.read_credits(reader.node.tip.state.epoch)[owner.index].credit == task_count
+        return reader.node.tip.state.credits[owner.index] == task_count
+
+    assert simulation.run_until(is_credit_complete, 60)
+    assert reader.read_credits(0)[owner.index].credit == task_count
+
+
+@pytest.mark.parametrize("is_migrated", [False, True])
+def test_omitted_last_task_earns_credit_although_its_group_produces_no_receipt(monkeypatch, is_migrated):
+    monkeypatch.setattr(machine.Membership, "send_claims", lambda self: None)
+    simulation, omitted_epoch = start_simulation(), 14
+    for exchange in (host.process.core.exchange for host in simulation.hosts):
+        exchange.submit_update = lambda epoch, *arguments, submit=exchange.submit_update: (
+            epoch != omitted_epoch and submit(epoch, *arguments)
+        )
+    owner = simulation.hosts[5]
+    assert simulation.run_until(lambda: omitted_epoch in owner.process.core.membership.results)
+    simulation.stop_process(owner)
+    assert simulation.run_to_epoch(omitted_epoch + 2)
+    assert not simulation.monitor.chain[omitted_epoch].entry.manifest
+    submit_change(simulation, ChangeTraining(is_paused=True))  # The owner earns no further credit.
+    assert is_migrated or simulation.run_to_epoch(48)
+    simulation.start_process(owner)
+    owner.process.core.cancel_jobs()
+    if is_migrated:
+        simulation = migrate_simulation(monkeypatch, simulation)
+    assert simulation.run_until(lambda: simulation.get_credit(owner) == omitted_epoch, 300)
 
 
 @pytest.mark.parametrize("is_inherited", [False, True])

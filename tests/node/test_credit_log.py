@@ -1,5 +1,6 @@
 """The reasons for missing credit agree with the blocks and with the node's results."""
 
+import pytest
 from msgspec.structs import replace
 
 from loom_mesh.node.credit_log import CreditLog
@@ -43,3 +44,18 @@ def test_late_result_corrects_the_reason_before_the_next_block():
     assert "did not run" in log.refusals[1]
     log.record_result(1, None)
     assert "no receipt" in log.refusals[1]
+
+
+@pytest.mark.parametrize("unseen_count", [0, 1, 2])
+def test_restored_log_gives_no_reason_that_an_unseen_block_can_have_outdated(unseen_count):
+    chain, log = start_log()
+    append_blocks(chain, log, 12, is_empty=True)
+    append_blocks(chain, log, 8)
+    stored, closed_refusals = log.export_reasons(), {1: log.refusals[1], 2: log.refusals[2]}
+    append_blocks(chain, log, unseen_count)
+    restored = CreditLog(chain.state, 0, chain.genesis.config.mesh.pipeline_depth)
+    restored.record_live_epoch(-8)
+    restored.restore_reasons(stored)
+    assert restored.first_epoch == 1 and closed_refusals.items() <= restored.refusals.items() <= log.refusals.items()
+    assert log.refusals.keys() <= {*restored.refusals, *restored.unknown_epochs}
+    assert bool(restored.unknown_epochs) == (unseen_count > 1)

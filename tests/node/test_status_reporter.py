@@ -10,6 +10,7 @@ from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.learning.data.config import DataUnavailableError
+from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.sync import downloads
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import Fault
@@ -167,7 +168,8 @@ def test_node_without_its_store_reports_its_earlier_credit_as_unknown():
     assert 5 in status.unknown_credit_epochs
 
 
-def test_restarted_node_says_where_its_list_of_refusals_starts():
+def test_restarted_node_without_stored_reasons_says_where_its_list_of_refusals_starts(monkeypatch):
+    monkeypatch.setattr(StoreWriter, "defer_values", lambda *_: None)
     simulation = create_simulation(Fault(40, "crash", (0,), duration_seconds=5))
     simulation.advance_time(39)
     epoch = simulation.hosts[0].process.core.tip.state.epoch
@@ -361,12 +363,16 @@ def test_node_without_a_recent_task_is_not_called_too_slow(monkeypatch):
     assert "no task" not in describe_activity(core.get_status())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reasons are kept only in memory")
 def test_restart_keeps_the_reasons_for_epochs_without_credit():
     simulation = create_simulation(Fault(10, "crash", (0,), duration_seconds=10))
     simulation.advance_time(21)
     host = simulation.hosts[0]
+    host.process.core.cancel_jobs()
+    assert simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 16)
     refusals = wait_for_refusals(simulation, host).credit_refusals
     simulation.restart_process(host, "intact")
+    host.process.core.cancel_jobs()  # A replay would earn the credit.
     simulation.run_to_epoch(simulation.monitor.latest_state.epoch + 10)
-    assert min(refusals) in host.process.core.get_status().credit_refusals
+    status = host.process.core.get_status()
+    assert status.first_listed_epoch == 1 and len(refusals) > 8 and refusals.keys() <= status.credit_refusals.keys()
+    assert status.credit_refusals[min(refusals)] == refusals[min(refusals)] and not status.unknown_credit_epochs

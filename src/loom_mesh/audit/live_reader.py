@@ -19,6 +19,7 @@ from loom_mesh.audit.update_pool import LearnerFactory
 from loom_mesh.audit.verify import check_snapshots, find_merging_epoch, replay_update, verify_chain
 from loom_mesh.chain.accounts import list_all_accounts
 from loom_mesh.chain.genesis import Genesis
+from loom_mesh.chain.inherited_credit import InheritedCredit, has_inherited_tasks
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block, decode_parent_state
 from loom_mesh.chain.open_credit import list_owned_epochs
 from loom_mesh.chain.records import Block, LateProof, LedgerEntry
@@ -59,6 +60,7 @@ class LiveReader:
         self.trusted_checkpoint: TrustedCheckpoint | None = None
         self.recorded_epoch = 0
         self._client: LightClient | None = None
+        self._inherited_credit: tuple[list[LateProof], InheritedCredit] | None = None
         self._late_credit: tuple[list[LateProof], ChainState] | None = None  # The finished state with those proofs.
 
     def decode_entry(self, epoch: int, encoded_entry: bytes) -> EntrySummary:
@@ -111,13 +113,20 @@ class LiveReader:
         return list_credits(self.add_late_credit(self.read_state(epoch)))
 
     def add_late_credit(self, state: ChainState) -> ChainState:
-        """Credit the proofs that the source has received since the end of the run, if `state` is its last."""
+        """Credit the source's proofs that no block holds: inherited ones, and those since the end of the run."""
         if not state.is_finished:
-            return state
+            return self._add_inherited_credit(state)
         proofs, cached = self.archive.read_late_proofs(), self._late_credit
         if cached is None or (cached[0], cached[1].block_hash) != (proofs, state.block_hash):
             cached = self._late_credit = proofs, self.rules.apply_late_proofs(state, proofs)[0]
         return cached[1]
+
+    def _add_inherited_credit(self, state: ChainState) -> ChainState:
+        if not (has_inherited_tasks(state) and (proofs := self.archive.read_late_proofs())):
+            return state
+        if (cached := self._inherited_credit) is None or cached[0] != proofs:
+            cached = self._inherited_credit = proofs, InheritedCredit(self.rules, proofs)
+        return cached[1].add_credit(state)
 
     def create_checkpoint_builder(self, options: ReplayOptions) -> ArchiveCheckpointBuilder:
         return ArchiveCheckpointBuilder(self._get_stored_archive(), self.bind_learner(options))
@@ -144,7 +153,7 @@ class LiveReader:
 
     def verify_credits(self, epoch: int, has_late_proofs: bool = True) -> list[CreditView]:
         state = self.verify_state(epoch)
-        return list_credits(self.add_late_credit(state) if has_late_proofs else state)
+        return list_credits(self.add_late_credit(state) if has_late_proofs else self._add_inherited_credit(state))
 
     def verify_admission_ids(self, epoch: int) -> dict[str, str]:
         """By key hash, both in hexadecimal."""

@@ -6,7 +6,7 @@ Those belong to a key hash, so they outlive an account and a run. See journal/op
 
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -47,6 +47,34 @@ def get_window(row: OpenTasks) -> range:
 def read_commitments(row: OpenTasks) -> dict[int, bytes]:
     """Return them by epoch, in ascending order."""
     return {row.first_epoch + offset: commitment for offset, commitment in _COMMITMENT.iter_unpack(row.commitments)}
+
+
+def read_witnessed_commitments(row: OpenTasks) -> dict[int, bytes]:
+    """Return them by epoch."""
+    return {row.first_epoch + offset: item for offset, item in _COMMITMENT.iter_unpack(row.witnessed_commitments)}
+
+
+def pack_commitments(row: OpenTasks, commitments: Mapping[int, bytes]) -> bytes:
+    """`commitments` are by epoch."""
+    return _pack_table(_COMMITMENT, {epoch - row.first_epoch: item for epoch, item in commitments.items()})
+
+
+def add_witnessed_commitments(row: OpenTasks, packed: bytes, last_epoch: int, open_epochs: Container[int]) -> OpenTasks:
+    """Add those of `open_epochs` before `last_epoch`. The witness could credit these tasks to any key anyway."""
+    if len(packed) % _COMMITMENT.size:
+        return row
+    known = read_commitments(row)
+    added = {
+        epoch: item
+        for epoch, item in read_witnessed_commitments(replace(row, witnessed_commitments=packed)).items()
+        if epoch < last_epoch and epoch in open_epochs and epoch not in known
+    }
+    return replace(row, witnessed_commitments=pack_commitments(row, added | read_witnessed_commitments(row)))
+
+
+def read_owners(row: OpenTasks) -> dict[bytes, int]:
+    """Return the mask of each key hash's tasks."""
+    return _unpack_table(_OWNER, row.owners)
 
 
 def _get_provable_epochs(row: OpenTasks) -> range:
@@ -171,7 +199,12 @@ def _prune_commitments(row: OpenTasks) -> OpenTasks:
         if owned_mask % (2 << offset) >> start:
             kept[offset] = commitment
         start = offset + 1
-    return replace(row, commitments=_pack_table(_COMMITMENT, kept))
+    witnessed = {
+        offset: item for offset, item in _COMMITMENT.iter_unpack(row.witnessed_commitments) if owned_mask >> offset & 1
+    }
+    return replace(
+        row, commitments=_pack_table(_COMMITMENT, kept), witnessed_commitments=_pack_table(_COMMITMENT, witnessed)
+    )
 
 
 def delay_expiry(state: ChainState) -> ChainState:

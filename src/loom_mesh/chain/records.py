@@ -237,12 +237,13 @@ class OpenTasks(Record, frozen=True):
     run_prefix: bytes  # Of the id of the run that assigned them. Empty until that run has ended.
     group: Index
     first_epoch: Index
-    commitments: bytes  # This field and the next two are packed tables; see `chain.open_credit`.
+    commitments: bytes  # This field and the next ones are packed tables; see `chain.open_credit`.
     owners: bytes
     visit_counts: bytes = b""
+    witnessed_commitments: bytes = b""  # Of omitted updates. Only one member has vouched for each.
 
 
-class LateProof(Record, frozen=True, tag=62):
+class LateProof(Record, frozen=True, omit_defaults=True, tag=62):
     """A member opens the commitment of a merged update, and signs under its key; see `chain.result_proofs`."""
 
     key_hash: KeyHash
@@ -250,6 +251,8 @@ class LateProof(Record, frozen=True, tag=62):
     group: Index
     key: OptionalDigest  # Empty, since `signature` yields it. A proof of genesis 4 or 5 has it, and Ed25519.
     signature: SchnorrSignature
+    # Packed as in a row: those of its earlier tasks that the chain lacks, for members that stopped at one of them.
+    witnessed_commitments: Annotated[bytes, Meta(max_length=MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
 
 
 class Equivocation(Record, frozen=True, tag=4):

@@ -7,7 +7,7 @@ journal/bugs/credit-needs-absent-peers.md.
 
 from msgspec.structs import replace
 
-from loom_mesh.chain.bitmaps import build_mask
+from loom_mesh.chain.bitmaps import build_mask, select_members
 from loom_mesh.chain.checkpoints import create_commitment_salt, hash_update_key
 from loom_mesh.chain.credit import list_creditable_epochs
 from loom_mesh.chain.epoch_records import Assignment
@@ -15,12 +15,15 @@ from loom_mesh.chain.open_credit import (
     CURRENT_RUN,
     MAX_PRESENT_VISIT_COUNT,
     add_commitments,
+    add_witnessed_commitments,
     delay_expiry,
     get_visit_count,
     get_window,
     has_commitment,
     list_owned_epochs,
     read_commitments,
+    read_owners,
+    read_witnessed_commitments,
     remove_owned_tasks,
     replace_rows,
 )
@@ -62,14 +65,14 @@ def add_attested_commitment(verifier: Verifier, state: ChainState, item: Forgery
     return add_commitments(state, assignment, {group: item.statement.commitments})
 
 
-def build_late_proof_message(key_hash: bytes) -> bytes:
+def build_late_proof_message(key_hash: bytes, witnessed_commitments: bytes = b"") -> bytes:
     """It names no run, because the signing key belongs to one task, and a successor accepts the same proof."""
-    return hash_values("late proof", key_hash)
+    return hash_values("late proof", key_hash + witnessed_commitments)
 
 
 def recover_update_key(proof: LateProof) -> bytes:
     """Return the key under which `proof` is signed, or empty bytes."""
-    message = build_late_proof_message(proof.key_hash)
+    message = build_late_proof_message(proof.key_hash, proof.witnessed_commitments)
     if proof.key:
         return proof.key if verify_update_signature(proof.key, message, proof.signature) else b""
     return recover_public_key(message, proof.signature)
@@ -78,7 +81,8 @@ def recover_update_key(proof: LateProof) -> bytes:
 def opens_commitment(proof: LateProof, row: OpenTasks) -> bool:
     if row.group != proof.group or proof.epoch not in get_window(row):
         return False
-    if not ((commitment := read_commitments(row).get(proof.epoch)) and (key := recover_update_key(proof))):
+    commitment = read_commitments(row).get(proof.epoch) or read_witnessed_commitments(row).get(proof.epoch)
+    if not (commitment and (key := recover_update_key(proof))):
         return False
     return commitment == hash_update_key(create_commitment_salt(proof.epoch, proof.group), key)
 
@@ -107,7 +111,16 @@ def _credit_period(state: ChainState, period: CreditPeriod, proof: LateProof, fi
     return period
 
 
-def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[ChainState, int]:
+def _list_open_epochs(state: ChainState, row: OpenTasks) -> set[int]:
+    """Return those in which any member of the row's group has an uncredited task."""
+    epochs = {epoch for mask in set(read_owners(row).values()) for epoch in select_members(mask, get_window(row))}
+    for period in state.credit_periods if row.run_prefix == CURRENT_RUN else ():
+        for mask in set(period.credited) if period.group == row.group else ():
+            epochs.update(select_members(period.epoch_mask ^ mask, period.epochs))
+    return epochs
+
+
+def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[ChainState, int] | None:
     epochs = [epoch for epoch in list_owned_epochs(row, proof.key_hash) if epoch <= proof.epoch]
     remainder, task_count = remove_owned_tasks(row, proof.key_hash, proof.epoch), len(epochs)
     if row.run_prefix == CURRENT_RUN:
@@ -118,12 +131,16 @@ def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[
                 task_count += (sum(periods[index].credited) - sum(previous.credited)).bit_count()
         proved_tasks = (*state.proved_tasks, *((proof.key_hash, epoch) for epoch in epochs))
         state = replace(state, credit_periods=tuple(periods), proved_tasks=proved_tasks)
+    if packed := proof.witnessed_commitments:
+        remainder = add_witnessed_commitments(remainder, packed, proof.epoch, _list_open_epochs(state, remainder))
+    if not task_count and remainder == row:
+        return None
     return replace_rows(state, (remainder if item is row else item for item in state.open_tasks)), task_count
 
 
 def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
-    """Return `state` without the open tasks that `proof` covers, and their count, or None if it credits nothing."""
+    """Return `state` without the open tasks that `proof` covers, and their count, or None if it changes nothing."""
     results = (_apply_to_row(state, proof, row) for row in state.open_tasks if opens_commitment(proof, row))
-    if (result := next((item for item in results if item[1]), None)) is None:
+    if (result := next(filter(None, results), None)) is None:
         return None
     return (delay_expiry(result[0]), result[1]) if is_proof_expiring(state, proof) else result

@@ -54,12 +54,15 @@ class LateProofExchange:
         self._timers, self._interval_seconds = Timers(outbox), MIN_INTERVAL_SECONDS
         self._random = random.Random(local.key.transport_secret + repr(outbox.time()).encode())
         self._proofs: list[LateProof] = []
+        self._stored_proofs: Sequence[LateProof] = ()  # Inherited ones still count in the earlier epochs.
         self._state = local.rules.apply_late_proofs(local.state, ())[0]  # With the credit of `_proofs`.
         self._digest = self._hash_credit()
         self._is_leaving = False
+        self._results: ResultsByRun = {}
         self._handover: _Handover | None = None
 
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
+        self._stored_proofs = stored_proofs
         if self._state.open_tasks:
             self._outbox.emit(LateCreditChanged(self._state))
             self.add_proofs(stored_proofs)
@@ -67,6 +70,7 @@ class LateProofExchange:
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
 
     def prove_results(self, results: ResultsByRun) -> None:
+        self._results = results
         self.add_proofs(list(iterate_late_proofs(self._state, self._local.key.public_key, results)))
 
     def start_handover(self, on_done: Callable[[], None]) -> None:
@@ -98,11 +102,13 @@ class LateProofExchange:
             self._proofs += accepted
             self._digest = self._hash_credit()
             self._outbox.emit(LateCreditChanged(state))
-            self._outbox.write_values({LATE_PROOFS_KEY: self._proofs.copy()})
+            self._outbox.write_values({LATE_PROOFS_KEY: list(dict.fromkeys([*self._stored_proofs, *self._proofs]))})
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
+            if any(proof.witnessed_commitments for proof in accepted):
+                self.prove_results(self._results)
 
     def _hash_credit(self) -> bytes:
-        return hash_values("late credit", self._state.open_tasks)[:LATE_DIGEST_BYTES]
+        return hash_values("late credit", [row.owners for row in self._state.open_tasks])[:LATE_DIGEST_BYTES]
 
     def _select_proofs(self) -> tuple[LateProof, ...]:
         """Return the latest proofs, and random earlier ones."""

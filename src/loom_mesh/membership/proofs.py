@@ -1,8 +1,9 @@
 """Proves this node's results to the chain itself, if receipts have failed or the node cannot wait for them."""
 
 import functools
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 
+from loom_mesh.chain.checkpoints import create_key_commitment
 from loom_mesh.chain.credit import (
     MAX_OMITTED_EPOCHS,
     PROOF_ATTEMPT,
@@ -16,10 +17,12 @@ from loom_mesh.chain.open_credit import (
     get_window,
     iterate_owned_tasks,
     list_owned_epochs,
+    pack_commitments,
     read_commitments,
+    read_witnessed_commitments,
 )
 from loom_mesh.chain.reachability import can_connect
-from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
+from loom_mesh.chain.records import MAX_PERIOD_EPOCHS, RUN_PREFIX_BYTES, LateProof, OpenTasks, hash_public_key
 from loom_mesh.chain.result_proofs import build_late_proof_message, is_proof_expiring, opens_commitment
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState, CreditPeriod
 from loom_mesh.crypto.schnorr import create_recoverable_signature, derive_update_scalar
@@ -63,11 +66,23 @@ class ProofSchedule:
 
 
 @functools.lru_cache(maxsize=64)  # A node lists its due proofs several times per epoch.
-def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult) -> LateProof:
-    signature = create_recoverable_signature(
-        derive_update_scalar(result.change_hash), build_late_proof_message(key_hash)
+def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult, witnessed_commitments: bytes = b"") -> LateProof:
+    message = build_late_proof_message(key_hash, witnessed_commitments)
+    signature = create_recoverable_signature(derive_update_scalar(result.change_hash), message)
+    return LateProof(key_hash, epoch, result.group, b"", signature, witnessed_commitments)
+
+
+def _witness_commitments(row: OpenTasks, epochs: Iterable[int], results: Mapping[int, TaskResult]) -> bytes:
+    """Return those that `row` lacks for `epochs`. A member that stopped at such a task has no other proof."""
+    commitments = read_commitments(row)
+    missing_epochs = sorted({epoch for epoch in epochs if epoch not in commitments and epoch in results})
+    return pack_commitments(
+        row,
+        {
+            epoch: create_key_commitment(epoch, row.group, results[epoch].change_hash)
+            for epoch in missing_epochs[-MAX_PERIOD_EPOCHS:]
+        },
     )
-    return LateProof(key_hash, epoch, result.group, b"", signature)
 
 
 def _iterate_secrets(results: Mapping[int, TaskResult], row: OpenTasks, epoch: int) -> Iterator[bytes]:
@@ -84,8 +99,14 @@ def _prove_tasks(
     """Return the proof that covers most of `epochs`. It opens no commitment that `row` keeps only for other tasks."""
     commitments = read_commitments(row)
     proving_epochs = {next((later for later in commitments if later >= epoch), -1) for epoch in epochs}
+    proving_epochs |= read_witnessed_commitments(row).keys() & epochs
     proofs = (
-        create_late_proof(key_hash, epoch, TaskResult(row.group, secret))
+        create_late_proof(
+            key_hash,
+            epoch,
+            TaskResult(row.group, secret),
+            _witness_commitments(row, (item for item in epochs if item < epoch), results),
+        )
         for epoch in sorted(proving_epochs & results.keys(), reverse=True)
         for secret in _iterate_secrets(results, row, epoch)
     )

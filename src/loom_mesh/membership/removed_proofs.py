@@ -65,5 +65,14 @@ class ForwardedProofs:
                 self.proofs.append(proof)
 
     def select_proofs(self, state: ChainState) -> list[LateProof]:
-        self.proofs = [proof for proof in self.proofs if remove_proved_tasks(state, proof)]
-        return self.proofs[:MAX_REPORTED_PROOF_COUNT]
+        """Drop the credited proofs before the selected ones. A successor has too many to verify all in each epoch."""
+        selected: list[LateProof] = []
+        remaining = iter(self.proofs)
+        for proof in remaining:
+            if result := remove_proved_tasks(state, proof):
+                state = result[0]
+                selected.append(proof)
+            if len(selected) == MAX_REPORTED_PROOF_COUNT:
+                break
+        self.proofs = [*selected, *remaining]
+        return selected

@@ -76,6 +76,8 @@ class LiveSource(ArchiveSource[LiveReader]):
         super().__init__(reader, load_verified_tip)
 
     def derive_inheritance(self, epoch: int) -> Inheritance:
-        state = self._reader.add_late_credit(self._reader.verify_state(epoch))
-        late_proofs = self._archive.read_late_proofs() if state.is_finished else ()
+        state = self._reader.verify_state(epoch)
+        late_proofs: Sequence[LateProof] = ()
+        if state.is_finished:
+            state, late_proofs = self._reader.rules.apply_late_proofs(state, self._archive.read_late_proofs())
         return inherit_current_run(self._reader.genesis, state, late_proofs)

@@ -1,17 +1,40 @@
 """Remembers the epochs in which this node earned no credit, each with the reason."""
 
 import math
+from collections import defaultdict
+from collections.abc import Mapping
 
 from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS
 from loom_mesh.chain.credit_status import get_credit_status, iterate_credited_updates
 from loom_mesh.chain.epoch_records import MergedEpoch
-from loom_mesh.chain.records import Commitment
+from loom_mesh.chain.records import Commitment, Record
 from loom_mesh.chain.state import RECENT_EPOCH_COUNT, ChainState
 
 MAX_REFUSAL_COUNT = 256
 _NO_RECEIPT_REASON = "no receipt that lists this node has reached the chain"
 _NO_TASK_REASON = "this node did not run the task: it was offline, behind, too slow or without data, or had just joined"
 _NO_RECORD_REASON = "this node has no result of the task: it was offline or behind, or a restart lost the result"
+
+
+class StoredCreditLog(Record, frozen=True):
+    state_epoch: int
+    first_epoch: int
+    judged_epoch: int
+    refusals: dict[str, list[int]]  # The epochs of each reason.
+    open_reasons: dict[str, list[int]]
+    unknown_epochs: list[int]
+    credited_epochs: list[int]
+
+
+def _group_by_reason(reasons: Mapping[int, str]) -> dict[str, list[int]]:
+    epochs = defaultdict(list)
+    for epoch, reason in reasons.items():
+        epochs[reason].append(epoch)
+    return dict(epochs)
+
+
+def _index_by_epoch(epochs: Mapping[str, list[int]]) -> dict[int, str]:
+    return dict(sorted((epoch, reason) for reason, items in epochs.items() for epoch in items))
 
 
 class CreditLog:
@@ -26,6 +49,33 @@ class CreditLog:
         self._results: dict[int, Commitment | None] = {}  # By epoch. None if the sketch was not comparable.
         self._open_reasons: dict[int, str] = {}  # By epoch whose credit can still change.
         self._credited_epochs: set[int] = set()  # Not judged yet. A snapshot can skip the states that show the credit.
+
+    def export_reasons(self) -> StoredCreditLog:
+        return StoredCreditLog(
+            self._previous[0].epoch,
+            self.first_epoch,
+            self._judged_epoch,
+            _group_by_reason(self.refusals),
+            _group_by_reason(self._open_reasons),
+            list(self.unknown_epochs),
+            list(self._credited_epochs),
+        )
+
+    def restore_reasons(self, stored: StoredCreditLog) -> None:
+        """Continue the log of an earlier process. A block that neither has seen can have credited any open epoch."""
+        state, node_id = self._previous
+        self.first_epoch, self.refusals = stored.first_epoch, _index_by_epoch(stored.refusals)
+        self.unknown_epochs, open_reasons = list(stored.unknown_epochs), _index_by_epoch(stored.open_reasons)
+        if stored.state_epoch + 1 >= state.epoch:
+            self._judged_epoch, self._open_reasons = stored.judged_epoch, open_reasons
+            self._credited_epochs = set(stored.credited_epochs)
+        else:
+            self.refusals = {epoch: reason for epoch, reason in self.refusals.items() if epoch not in open_reasons}
+            unjudged_epochs = range(stored.judged_epoch + 1, state.epoch + 1)
+            self.unknown_epochs += [
+                epoch for epoch in (*open_reasons, *unjudged_epochs) if epoch not in stored.credited_epochs
+            ]
+        self.handle_finalization(state, node_id)
 
     def record_result(self, epoch: int, commitment: Commitment | None) -> None:
         self._results[epoch] = commitment

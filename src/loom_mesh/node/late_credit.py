@@ -1,6 +1,7 @@
 """Proves tasks whose credit is still open: those of retired runs, of a finished run, and of removed keys."""
 
-from loom_mesh.chain.records import Operation
+from loom_mesh.chain.inherited_credit import InheritedCredit, has_inherited_tasks
+from loom_mesh.chain.records import Operation, hash_public_key
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange
 from loom_mesh.membership.leaver import HandOverProofs
 from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
@@ -10,7 +11,7 @@ from loom_mesh.network.messages import LateProofReport, ProofDeposit
 from loom_mesh.node.deposit_exchange import DepositExchange
 from loom_mesh.node.membership_store import read_retired_results
 from loom_mesh.node.services import Services
-from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.archive import LATE_PROOFS_KEY, Archive
 from loom_mesh.stored_runs.interface import get_store
 
 DEPOSIT_DELAY_EPOCHS = 16  # After the end of a run. The owners that still have their stores prove first.
@@ -26,6 +27,7 @@ class LateCredit:
         }
         # The node that migrated a run may have lacked some proofs.
         self._forwarded = ForwardedProofs(proof for item in archives.values() for proof in item.read_late_proofs())
+        self._store_inherited_proofs()
         self._removed_key_prover = RemovedKeyProver(services.outbox)
         self._deposits = DepositExchange(services, archives.values())
         self._exchange: LateProofExchange | None = None  # Once the run has finished.
@@ -67,6 +69,17 @@ class LateCredit:
             self._exchange.add_proofs(report.proofs)
         else:
             self._forwarded.add_proofs(self._services.tip.state, report.proofs)
+
+    def _store_inherited_proofs(self) -> None:
+        """The credit that this node has reported for an ended run stays in its totals until blocks hold it."""
+        services, stored = self._services, self._services.archive.read_late_proofs()
+        if not (self._forwarded.proofs and has_inherited_tasks(services.tip.state)):
+            return
+        if len(proofs := list(dict.fromkeys([*stored, *self._forwarded.proofs]))) > len(stored):
+            services.writer.write_values({LATE_PROOFS_KEY: proofs})
+        key_hash = hash_public_key(services.local.key.public_key)
+        own_proofs = (proof for proof in proofs if proof.key_hash == key_hash or proof.witnessed_commitments)
+        services.reporter.inherited_credit = InheritedCredit(services.local.rules, own_proofs)
 
     def _add_deposits(self) -> None:
         """No block of a finished run shows who has lost its store."""

@@ -95,9 +95,10 @@ class Services:
         self.merge_auditor = MergeAuditor(
             outbox, transport, local, learner, archive, self.exchange.rank_peers, request_entry
         )
-        self.reporter = StatusReporter(outbox, local, transport, settings, ledger, self.votes, self.sync.weights)
-        for epoch in membership_log.results:
-            self.reporter.record_task(epoch, None)
+        self.reporter = StatusReporter(
+            outbox, local, transport, settings, ledger, self.votes, self.sync.weights, self.writer, archive
+        )
+        self.reporter.restore_credit_log(membership_log.results)
         self.effects.subscribe(WriteValues, self._write_values)
         self.effects.subscribe(WriteMembershipLog, lambda effect: self._membership_store.write_log(effect.log))
         self.effects.subscribe(StorageFailed, self._handle_storage_error)

@@ -1,7 +1,10 @@
 """Explains a node's state: its phase, why finalization stalls, and whether the volunteer must act."""
 
+from collections.abc import Iterable
+
 from loom_mesh.api.status import DATA_ADVICE, STALL_EPOCH_COUNT, NodeStatus, Phase, explain_missing_task
 from loom_mesh.chain.checkpoints import create_commitment
+from loom_mesh.chain.inherited_credit import InheritedCredit, has_inherited_tasks
 from loom_mesh.chain.records import AdoptWeights, hash_public_key
 from loom_mesh.chain.state import ChainState
 from loom_mesh.chain.thresholds import compute_quorum
@@ -10,14 +13,17 @@ from loom_mesh.learning.interface import Update
 from loom_mesh.membership.late_proofs import list_open_epochs
 from loom_mesh.membership.registration import explain_refused_admission
 from loom_mesh.network.interface import Transport
-from loom_mesh.node.credit_log import CreditLog
+from loom_mesh.node.credit_log import CreditLog, StoredCreditLog
 from loom_mesh.node.environment import NodeSettings
+from loom_mesh.node.store_writer import StoreWriter
 from loom_mesh.node.vote_store import FIRST_START_ADVICE, MOVE_ADVICE, VoteStore
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.overlay.local_state import LocalState
+from loom_mesh.storage.archive import Archive
 from loom_mesh.sync.catch_up.ledger import Ledger
 from loom_mesh.sync.catch_up.weights import WeightSync
 
+CREDIT_LOG_KEY = "credit_log"
 _NONCE_REASON = "this node has no vote log, and votes once a block holds its nonce; until then, restore no other node"
 SILENT_STALL_SHARE = 0.75  # Polls back off during a stall, so a shorter silence is usual.
 PUBLIC_NODE_ADVICE = (
@@ -45,21 +51,31 @@ class StatusReporter:
         ledger: Ledger,
         votes: VoteStore,
         weights: WeightSync,
+        writer: StoreWriter,
+        archive: Archive,
     ) -> None:
         self._outbox, self.local, self._transport = outbox, local, transport
         self._storage_error: str | None = None  # The latest failed write since the last finalization.
         self._settings, self._ledger, self._votes, self._weights = settings, ledger, votes, weights
         self._credit_log = CreditLog(local.state, local.node_id, local.config.pipeline_depth)
+        self._writer, self._archive = writer, archive
         if log_epoch := votes.get_log_epoch():
             self._credit_log.limit_earlier_tasks(max(ledger.state.epoch, log_epoch))
         self._credit_state = local.state
         self._late_epochs: set[int] = set()  # Late proofs have credited them.
         self.is_awaiting_history = False  # The core sets it.
         self.missing_adoption: AdoptWeights | None = None  # The core sets it.
+        self.inherited_credit: InheritedCredit | None = None  # The core sets it.
         self.upgrade_notice: str | None = None  # The runtime sets it.
         self._refusal_epoch: int | None = None  # The ledger's epoch when a peer last refused this key.
         self._sync_start = self._outbox.time(), local.state.epoch
         self._counters: dict[str, tuple[int, float]] = {}  # By name: the value, and when a status first saw it.
+
+    def restore_credit_log(self, result_epochs: Iterable[int]) -> None:
+        for epoch in result_epochs:
+            self._credit_log.record_result(epoch, None)
+        if stored := self._archive.read_value(CREDIT_LOG_KEY, StoredCreditLog):
+            self._credit_log.restore_reasons(stored)
 
     def record_task(self, epoch: int, update: Update | None) -> None:
         self._credit_log.record_result(epoch, create_commitment(update) if update else None)
@@ -80,6 +96,7 @@ class StatusReporter:
         tip_epoch = self.local.state.epoch
         self.record_credit(local.state)
         self._credit_log.handle_finalization(self.local.state, self.local.node_id)
+        self._writer.defer_values({CREDIT_LOG_KEY: self._credit_log.export_reasons()})
         if is_live:
             self._credit_log.record_live_epoch(tip_epoch)
         if self._ledger.state.epoch == tip_epoch:
@@ -148,9 +165,12 @@ class StatusReporter:
         )
 
     def _get_credit(self) -> int:
+        state = self._credit_state
+        if self.inherited_credit and has_inherited_tasks(state):
+            state = self.inherited_credit.add_credit(state)
         if self.local.node_id is not None:
-            return self._credit_state.credits[self.local.node_id]
-        account = self._credit_state.find_expired_account(hash_public_key(self.local.key.public_key))
+            return state.credits[self.local.node_id]
+        account = state.find_expired_account(hash_public_key(self.local.key.public_key))
         return account.credit if account else 0
 
     def _get_phase(self, consensus: Consensus | None, is_training: bool) -> Phase:
