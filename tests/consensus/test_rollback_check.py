@@ -280,7 +280,7 @@ def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs
 @pytest.mark.parametrize("keeps_sessions", [False, True])
 @pytest.mark.parametrize(("seed", "has_clock_advanced"), [(0, True), (1, True), (2, True), (0, False)])
 def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_voted_since(
-    seed, has_clock_advanced, keeps_sessions, monkeypatch, request
+    seed, has_clock_advanced, keeps_sessions, monkeypatch
 ):
     simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
@@ -294,12 +294,58 @@ def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_vo
     restore_snapshot()
     if not has_clock_advanced:
         host.process.clock._offset_seconds -= 120
-        reason = "without a jump of its clock, a restored process cannot notice the restore"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     written_logs = []
     monkeypatch.setattr(host.process.core.services.votes, "write_log", written_logs.append)
     simulation.advance_time(120)
     assert written_logs == [] and not host.process.core.services.votes.has_log()
+
+
+def restore_just_before_vote(keeps_sessions):
+    """Return a mesh, and a host whose restored process votes before any datagram arrives. Its clock has stood still."""
+    simulation = Simulation(create_small_config(node_count=7, training_seconds=20))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    aggregators = simulation.hosts[0].process.core.consensus.list_vote_candidates(Kind.PREPARE, 0)[:2]
+    host, *others = (host for host in simulation.hosts if host.index not in aggregators)
+    start_time, restore_snapshot = simulation.scheduler.now, take_memory_snapshot(simulation, host, keeps_sessions)
+    for other in others[:3]:
+        other.process.core.consensus.instance._cast_votes = lambda: None
+    assert simulation.run_until(lambda: host.process.core.services.votes.get_log(5).prepared_view == 0, 120)
+    simulation.advance_time(1)
+    restore_snapshot()
+    host.process.clock._offset_seconds -= simulation.scheduler.now - start_time
+    host.process.core.consensus.instance.voter.cast_prepare_vote(0, bytes(32))
+    host.process.core.apply_effects()
+    return simulation, host
+
+
+@pytest.mark.parametrize("keeps_sessions", [False, True])
+def test_no_honest_peer_receives_a_vote_that_precedes_the_proof_of_a_restore(keeps_sessions):
+    simulation, host = restore_just_before_vote(keeps_sessions)
+    simulation.advance_time(120)
+    for other in simulation.hosts:
+        assert bytes(32) not in [
+            vote.digest for vote in other.process.core.consensus._recent_votes.list_votes(host.index)
+        ]
+        assert not other.process.core.consensus._recent_votes._conflicting_senders
+    assert not host.process.core.services.votes.has_log()
+
+
+def test_restored_process_signs_nothing_before_its_first_datagram_arrives(request):
+    simulation, _ = restore_just_before_vote(keeps_sessions=True)
+    simulation.advance_time(5)
+    reason = "until a datagram arrives or its clock jumps, a restored process equals the original"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert not list_forks(simulation)
+
+
+def test_restored_node_signs_nothing_although_the_holders_of_its_signatures_withhold_them(request):
+    simulation, host = pause_after_snapshot(0)
+    for other in simulation.hosts:
+        if other.process.core.consensus.find_latest_signature(host.index):
+            other.process.core.consensus._create_signature_report = lambda *_: SignatureReport(0, ())
+    reason = "a peer that withholds a signature equals one that never received it"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert_discards_log(simulation, host)
 
 
 @pytest.mark.parametrize("paused_count", [1, 3, 7])

@@ -1,10 +1,13 @@
-"""The cryptographic primitives of the transport: X25519 and AES-256-CCM-8 (RFC 6655). The simulator replaces them."""
+"""The cryptographic primitives of the transport: X25519 and a cipher with short tags. The simulator replaces them."""
 
+import hashlib
+import hmac
 import secrets
 from typing import Protocol
 
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 TAG_BYTES = 8  # A forged datagram passes with probability 2**-64. Votes and blocks have their own signatures.
 NONCE_BYTES = 12
@@ -17,6 +20,39 @@ class Cipher(Protocol):
 
     def decrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
         """Return the plaintext, or raise `cryptography.exceptions.InvalidTag`."""
+
+
+class SyntheticIvCipher:
+    """The SIV construction (Rogaway and Shrimpton, 2006) with keyed BLAKE2b and AES-256 in counter mode.
+
+    A process that is restored from a snapshot of its memory repeats nonces. The key stream depends on the tag, so that
+    reveals only whether two datagrams are equal. The standard modes of this kind have tags of 16 bytes.
+    """
+
+    def __init__(self, key: bytes) -> None:
+        keys = hashlib.blake2b(key=key, person=b"synthetic iv").digest()
+        self._mac, self._aes = hashlib.blake2b(key=keys[:KEY_BYTES], digest_size=TAG_BYTES), AESGCM(keys[KEY_BYTES:])
+
+    def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
+        tag = self._compute_tag(nonce, data, associated_data)
+        return self._apply_key_stream(nonce, tag, data) + tag
+
+    def decrypt(self, nonce: bytes, data: bytes, associated_data: bytes, /) -> bytes:
+        tag = data[-TAG_BYTES:]
+        plaintext = self._apply_key_stream(nonce, tag, data[:-TAG_BYTES])
+        if not hmac.compare_digest(tag, self._compute_tag(nonce, plaintext, associated_data)):
+            raise InvalidTag
+        return plaintext
+
+    def _compute_tag(self, nonce: bytes, plaintext: bytes, associated_data: bytes) -> bytes:
+        mac = self._mac.copy()
+        mac.update(nonce + len(associated_data).to_bytes(4) + associated_data + plaintext)
+        return mac.digest()
+
+    def _apply_key_stream(self, nonce: bytes, tag: bytes, data: bytes) -> bytes:
+        """GCM without its tag is counter mode, and needs no key schedule per call."""
+        initial_value = (int.from_bytes(nonce) ^ int.from_bytes(tag)).to_bytes(NONCE_BYTES)
+        return self._aes.encrypt(initial_value, data, None)[: len(data)]
 
 
 class KeyPair(Protocol):
@@ -36,7 +72,7 @@ class X25519KeyPair:
 
 
 class CipherSuite:
-    noise_name = b"Noise_KK_25519_AESCCM8_SHA256"
+    noise_name = b"Noise_KK_25519_AESSIV8_SHA256"
 
     def generate_bytes(self, byte_count: int) -> bytes:
         return secrets.token_bytes(byte_count)
@@ -48,4 +84,4 @@ class CipherSuite:
         return self.load_key_pair(self.generate_bytes(KEY_BYTES))
 
     def create_cipher(self, key: bytes) -> Cipher:
-        return AESCCM(key, TAG_BYTES)
+        return SyntheticIvCipher(key)

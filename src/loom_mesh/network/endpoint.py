@@ -76,6 +76,7 @@ class Endpoint:
         self._socket = socket
         self._on_message = on_message
         self.on_over_quota_message: Callable[[Peer, bytes], None] = lambda peer, payload: None
+        self._on_replay: Callable[[Peer], None] = lambda _: None
         self._on_peer_restart: Callable[[Peer], None] = lambda peer: None
         self._limits = limits
         self._counters: Counter[str] = Counter()
@@ -259,6 +260,9 @@ class Endpoint:
     def set_restart_handler(self, handler: Callable[[Peer], None]) -> None:
         self._on_peer_restart = handler
 
+    def set_replay_handler(self, handler: Callable[[Peer], None]) -> None:
+        self._on_replay = handler
+
     def expect_bytes(self, transport_key: bytes, byte_count: int) -> None:
         if session := self._sessions.open_session(transport_key):
             fragment_count = wire.count_fragments(byte_count, self._limits.datagram_bytes)
@@ -297,6 +301,9 @@ class Endpoint:
             self._on_message(Peer(session.transport_key), payload)
         elif relayed := self._relay.handle_envelope(session, payload):
             self._on_message(Peer(relayed[0]), relayed[1])
+
+    def handle_replay(self, session: Session) -> None:
+        self._on_replay(Peer(session.transport_key))
 
     def _is_sessionless(self, session: Session, message: Lookup | LookupReply) -> bool:
         """A lookup takes a handshake if earlier ones have failed, or its receiver needs this node's ticket."""

@@ -158,6 +158,9 @@ class Transport(Protocol):
     def set_over_quota_handler(self, handler: Callable[[Peer, bytes], None]) -> None:
         """`handler` receives the one-datagram messages of unknown keys that are otherwise dropped for lack of quota."""
 
+    def set_replay_handler(self, handler: Callable[[Peer], None]) -> None:
+        """`handler` learns that a peer's datagram has repeated a sequence number."""
+
     def set_restart_handler(self, handler: Callable[[Peer], None]) -> None:
         """`handler` receives each peer whose handshake shows a new process, once that handshake has ended."""
 

@@ -309,13 +309,14 @@ class SignatureQuery(Record, frozen=True, tag=80):
     logged: LoggedViews
 
 
-class SignatureReport(Record, frozen=True, tag=81):
+class SignatureReport(Record, frozen=True, omit_defaults=True, tag=81):
     view: Index  # Of the sender in the queried epoch, or the first of the next round once it has signed a timeout.
     # The receiver's latest template, proposal, prepare vote and commit vote, as far as its log lacks them.
     votes: Annotated[tuple[SignedVote, ...], Meta(max_length=MAX_REPORTED_VOTE_COUNT)]
     latest_epoch: Index = 0
     has_restarted: bool = False  # Since the queried epoch opened, so the sender may have lost votes.
     certificate: Certificate | None = None  # The commit of the queried epoch, or else a lock that the log lacks.
+    is_requested: bool = True  # Otherwise only `votes` has a meaning.
 
 
 class Announcement(Record, frozen=True, tag=20):

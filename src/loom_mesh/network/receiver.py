@@ -40,6 +40,8 @@ class ReceiverHost(Protocol):
 
     def deliver_payload(self, session: Session, payload: bytes) -> None: ...
 
+    def handle_replay(self, session: Session) -> None: ...
+
     def record_request(self, transport_key: bytes, account: TrafficAccount) -> None: ...
 
     def send_maintenance(self, session: Session, address: Address, kind: Kind, body: bytes) -> int: ...
@@ -78,6 +80,8 @@ class Receiver:
                 payload = self._add_fragment(message, fragment, byte_count)
             elif not session.accept_sequence(sequence):
                 self._discard_duplicate(session, is_fragment, byte_count)
+                if not is_fragment:
+                    self._host.handle_replay(session)
             else:
                 self._paths.record_arrival(session, address, len(data), sequence == session.highest_sequence)
                 if sequence == session.highest_sequence and wire.is_short_datagram(kind, len(body)):

@@ -20,7 +20,7 @@ from loom_mesh.chain.vote_tree import CELL_COPY_COUNT
 from loom_mesh.consensus.service import ConsensusService
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
-from loom_mesh.network.messages import SignatureQuery, SignatureReport
+from loom_mesh.network.messages import SignatureQuery, SignatureReport, SignedVote
 from loom_mesh.node.vote_store import VoteStore
 from loom_mesh.overlay.effects import Effect, Outbox
 from loom_mesh.overlay.local_state import LocalState
@@ -126,11 +126,8 @@ class RollbackCheck:
             return
         self._unanswered_counts[peer] -= 1
         self._local = local
-        for vote in report.votes:
-            if self._votes.lacks_signature(vote.topic) and local.verifier.verify_vote(
-                [local.node_id], vote.topic, vote.digest, vote.signature
-            ):
-                self._votes.discard_log()
+        if any(verify_own_vote(local, vote) for vote in self._votes.list_unlogged_votes(report)):
+            self._votes.discard_log()
         if report.certificate:
             self._apply_certificate(local, peer, report.certificate)
         if self._pending_queries.pop(peer, None) is None:
@@ -277,6 +274,11 @@ class RollbackCheck:
             self.has_ended = True
             self._timers.close()
             self._outbox.emit(RollbackCheckEnded(self._reported_views.get(self._ledger.state.epoch, 0)))
+
+
+def verify_own_vote(local: LocalState, vote: SignedVote) -> bool:
+    node_id = local.node_id
+    return node_id is not None and local.verifier.verify_vote([node_id], vote.topic, vote.digest, vote.signature)
 
 
 def _select_polled_peers(local: LocalState, contacts: Iterable[bytes]) -> list[Peer]:

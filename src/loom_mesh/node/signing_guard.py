@@ -7,6 +7,8 @@
 - The vote log that records the signature is synced.
 
 A snapshot that includes memory is restored without a start, so a jump of the clock revokes the first and the third.
+If its clock stands still, it repeats sequence numbers or uses old keys. A peer drops such a datagram, and answers with
+a signature that proves the rollback. See journal/bugs/memory-snapshots.md.
 """
 
 import functools
@@ -14,18 +16,25 @@ from collections.abc import Callable
 
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.consensus.effects import WriteVoteLog
-from loom_mesh.network.interface import Peer
+from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import SignatureReport
 from loom_mesh.node.clock_jumps import ClockJumpDetector
-from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded
+from loom_mesh.node.rollback_check import RollbackCheck, RollbackCheckEnded, verify_own_vote
 from loom_mesh.node.services import Services
+from loom_mesh.overlay.peers import PeerRestarted
 from loom_mesh.sync.catch_up.ledger import EntriesSkipped, EntryVerified
+
+UNKNOWN_JUMP_SECONDS = 86_400.0  # So long that every session starts anew.
 
 
 class SigningGuard:
     def __init__(self, services: Services) -> None:
         self._services, self._votes, self._consensus = services, services.votes, services.consensus
         self._rollback_check = self._create_rollback_check(self._votes.has_log() and not self._votes.has_votes())
+        self._report_times: dict[int, float] = {}  # Of the unrequested reports in the latest epoch, by receiver.
+        self._forging_peers: set[Peer] = set()  # Each costs one verification.
+        services.effects.subscribe(PeerRestarted, lambda effect: self.report_signature(effect.peer))
         self.clock_jumps = ClockJumpDetector(services.outbox, self._handle_clock_jump)
         services.effects.subscribe(EntryVerified, lambda effect: self._votes.inspect_entry(effect.parent, effect.entry))
         services.effects.subscribe(EntriesSkipped, self._inspect_skip)
@@ -69,7 +78,31 @@ class SigningGuard:
         self._rollback_check.handle_claim(peer, epoch)
 
     def handle_report(self, peer: Peer, report: SignatureReport) -> None:
-        self._rollback_check.handle_report(self._services.local, peer, report)
+        """An unrequested report also shows that the process may have missed a restore."""
+        local = self._services.local
+        if report.is_requested:
+            self._rollback_check.handle_report(local, peer, report)
+        elif local.state.find_node_id(peer.transport_key) is not None and peer not in self._forging_peers:
+            for vote in self._votes.list_unlogged_votes(report)[:1]:
+                if verify_own_vote(local, vote):
+                    self._votes.discard_log()
+                    self._revoke_signing(UNKNOWN_JUMP_SECONDS)
+                    if self._consensus.instance:
+                        self._consensus.instance.stop_vote_retries()
+                else:
+                    self._forging_peers.add(peer)
+
+    def report_signature(self, peer: Peer) -> None:
+        """`peer` may run from a snapshot. Send it its latest signature, at most once per epoch's duration."""
+        services, now = self._services, self._services.outbox.time()
+        start_time = now - services.local.timing.epoch_seconds
+        self._report_times = {node_id: time for node_id, time in self._report_times.items() if time > start_time}
+        node_id = services.local.state.find_node_id(peer.transport_key)
+        if node_id is None or node_id in self._report_times:
+            return
+        if vote := self._consensus.find_latest_signature(node_id):
+            self._report_times[node_id], report = now, SignatureReport(0, (vote,), is_requested=False)
+            services.outbox.send_to_peer(peer, report, TrafficAccount.DECISION, Priority.LIVENESS)
 
     def _create_rollback_check(self, is_first_start: bool, has_stale_sessions: bool = False) -> RollbackCheck:
         services = self._services
@@ -85,6 +118,9 @@ class SigningGuard:
 
     def _handle_clock_jump(self, seconds: float) -> None:
         self._services.outbox.record_event("clock_jumped", seconds=round(seconds, 1))
+        self._revoke_signing(seconds)
+
+    def _revoke_signing(self, seconds: float) -> None:
         self._services.transport.handle_clock_jump(seconds)  # Peers would drop the queries as replays.
         self._votes.disable_signing()
         if self._consensus.instance:
