@@ -3,7 +3,7 @@
 **Found by** a developer, in an upgrade of 42 real processes. The ended run showed 3,015 credits and the successor's genesis 2,937. One node reported 76, then 72, and 76 again at epoch 4.
 
 **Cause.** Members prove their open tasks after the last block, and each node adds the proofs that it holds. The successor's genesis must be the same at all nodes, so it follows from the last block alone.
-That credit returned only with blocks, which takes [about 250 epochs](migration-open-credit.md) among 4,000 members. The same held for a migration by a node that lacked some proofs.
+That credit returned only with blocks, which took [about 250 epochs](migration-open-credit.md) among 4,000 members. The same held for a migration by a node that lacked some proofs.
 
 **Fix.** A node copies the proofs of its retired runs into the successor's store. The status, the API, `MeshClient` and `loom credits` add those whose tasks are still open, at every epoch, so no total falls.
 Clients fetch them from `/v1/late-proofs` and verify them, as for a finished run.

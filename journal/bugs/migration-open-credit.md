@@ -50,3 +50,23 @@ tasks. The model in `tests/chain/test_successor.py` now proves them and compares
 **Fix (protocol 3).** A migration credits nothing without a proof, and the expected failure is gone. An honest member loses the open tasks that
 have no commitment: those whose [commitment](missing-commitments.md) no block holds yet, and those of protocol 1 whose period has no receipt.
 See [the table of open credit](../open-credit-table.md).
+
+## Proofs of 4,000 members took 250 epochs
+
+A proof has about 90 bytes, so 4,000 fill about 100 bodies, and only 16 members sent one per epoch (calculated).
+
+| Option | Bytes for 4,000 members (calculated) |
+|---|---|
+| Short signatures and node ids | 204 kB, where 39 bodies hold 144 kB |
+| Half-aggregated Schnorr signatures | 140 kB, which leaves no room for other operations |
+| One proof per row, with the node ids of its partners | 36 kB. A second migration assigns new ids, and a replay would then credit other keys |
+| **One proof per row, with a tag of four bytes per partner** | 44 kB with two rows per group |
+
+**Fix (protocol 4).** In a successor with at least 256 provers among its founders, each sends its proof to one public owner of its row during the first 16 epochs.
+That collector verifies them, and lists their owners in its own proof. It needs no further trust, since whoever knows a result can already sign a proof for any key.
+The groups submit in turn from epoch 20 to 35. From epoch 40 on, the members that this missed prove separately.
+
+**Cost.** A path to the collector per member, and about 2.7 kB per body for 16 blocks (calculated). A stopped or hostile collector delays its row to the separate proofs.
+Only six simulated nodes have run this, with a lowered threshold.
+
+**Tests.** `test_joint_proof_credits_the_listed_owners_of_an_inherited_row_once` and `test_groups_of_a_large_successor_prove_their_inherited_tasks_jointly`.

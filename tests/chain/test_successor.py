@@ -13,6 +13,7 @@ from loom_mesh.chain.open_credit import list_owned_epochs
 from loom_mesh.chain.planner import create_plan
 from loom_mesh.chain.records import (
     KEY_HASH_BYTES,
+    PARTNER_TAG_BYTES,
     Authority,
     ChangeTraining,
     LateProof,
@@ -20,6 +21,7 @@ from loom_mesh.chain.records import (
     Steering,
     hash_public_key,
 )
+from loom_mesh.chain.result_proofs import derive_partner_tag
 from loom_mesh.chain.state import ChainState, decode_state
 from loom_mesh.chain.steering import build_steering_message
 from loom_mesh.chain.transition import ChainRules
@@ -28,7 +30,7 @@ from loom_mesh.learning.data.config import DataConfig
 from loom_mesh.learning.hyperparameters import compute_rate_share, has_shared_batch
 from loom_mesh.learning.interface import Update
 from loom_mesh.membership.claims import TaskResult
-from loom_mesh.membership.proofs import iterate_late_proofs
+from loom_mesh.membership.proofs import create_late_proof, iterate_late_proofs
 from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.migration.successor import derive_successor, replace_config
 
@@ -253,7 +255,24 @@ def test_payload_that_no_longer_fits_becomes_an_upper_bound(create_chain):
         derive_successor(inheritance, members, keeps_group_count=True, scheme=chain.scheme)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each member proves its inherited tasks separately")
 def test_proofs_after_a_migration_of_4000_members_fit_the_blocks_of_an_ordinary_credit_delay():
+    """Each of 64 groups has two rows, and a tenth of the members prove their tasks separately."""
     proof = LateProof(bytes(KEY_HASH_BYTES), 1000, 63, b"", bytes(RECOVERABLE_SIGNATURE_BYTES))
-    assert 4000 * len(msgspec.msgpack.encode(proof)) <= 39 * create_plan(RunConfig(), 4000).body_bytes
+    proofs = [replace(proof, partners=bytes(63 * PARTNER_TAG_BYTES))] * 128 + [proof] * 400
+    assert len(msgspec.msgpack.encode(proofs)) <= 39 * create_plan(RunConfig(), 4000).body_bytes
+
+
+def test_joint_proof_credits_the_listed_owners_of_an_inherited_row_once(chain):
+    use_provable_commitments(chain)
+    for _ in range(3):
+        chain.append_block()
+    author, partner, unlisted, *_ = chain.state.assignments[0].groups[0]
+    key_hashes = [chain.state.get_key_hash(node_id) for node_id in (author, partner, unlisted)]
+    row = next(row for row in chain.state.open_tasks if row.group == 0)
+    tag, unlisted_tag = (derive_partner_tag(row, 3, key_hash) for key_hash in key_hashes[1:])
+    proof = create_late_proof(key_hashes[0], 3, TaskResult(0, chain.get_change_hash(3, 0)), b"", 2 * tag)
+    assert chain.rules.apply_bodies(chain.state, [(proof,)]).credits[partner] == 0
+    migrate_chain(chain)
+    assert not chain.is_accepted(replace(proof, partners=unlisted_tag))
+    credits = chain.append_block(proof, proof).credits
+    assert (credits[author], credits[partner], sum(credits)) == (3, 3, 6) and not chain.is_accepted(proof)

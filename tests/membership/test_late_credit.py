@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from loom_mesh.api.history import NodeReader
 from loom_mesh.chain import credit
 from loom_mesh.chain.genesis import create_genesis
-from loom_mesh.chain.records import ChangeTraining, Upgrade
-from loom_mesh.membership import machine
+from loom_mesh.chain.records import ChangeTraining, LateProof, Upgrade
+from loom_mesh.membership import joint_proofs, machine
 from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.node.membership_store import MembershipStore
 from loom_mesh.testbed.simulator import mesh
@@ -130,6 +130,31 @@ def test_founders_of_a_large_successor_take_turns_with_their_proofs(monkeypatch)
     assert simulation.run_to_epoch(5)
     assert min(simulation.monitor.latest_state.credits) < last_epoch
     assert simulation.run_until(lambda: simulation.monitor.latest_state.credits == (last_epoch,) * 6, 600)
+
+
+@pytest.mark.slow
+def test_groups_of_a_large_successor_prove_their_inherited_tasks_jointly(monkeypatch):
+    monkeypatch.setattr(joint_proofs, "MIN_PROVER_COUNT", 6)
+    old = start_simulation()
+    assert old.run_to_epoch(10)
+    last_epoch = old.monitor.latest_state.epoch
+    simulation = migrate_simulation(monkeypatch, old)
+    idle_host, late_host = (simulation.hosts[index] for index in list_non_collectors(simulation)[:2])
+    idle_host.retired_archives = {}
+    for host in simulation.hosts:
+        simulation.restart_process(host, "intact")
+    monkeypatch.setattr(late_host.process.core._lifecycle._late_credit._joint, "_send_proof", lambda *_: None)
+    assert simulation.run_to_epoch(28)
+    bodies = (block.entry.body for block in simulation.monitor.chain.values() if block.entry)
+    assert sum(isinstance(operation, LateProof) for body in bodies for operation in body) == 1
+    is_credited = [simulation.get_credit(host) == last_epoch for host in simulation.hosts]
+    assert is_credited == [host not in (idle_host, late_host) for host in simulation.hosts]
+    assert simulation.run_until(lambda: simulation.get_credit(late_host) == last_epoch, 300)
+
+
+def list_non_collectors(simulation):
+    state = simulation.monitor.latest_state
+    return sorted(set(state.registry) - {joint_proofs._find_collector(state, row) for row in state.open_tasks})
 
 
 def test_leaver_of_a_successor_does_not_wait_for_its_turn_and_stays_until_its_proof_is_final(monkeypatch):

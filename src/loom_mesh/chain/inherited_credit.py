@@ -25,7 +25,8 @@ class InheritedCredit:
     def __init__(self, rules: ChainRules, proofs: Iterable[LateProof]) -> None:
         self._rules, state = rules, rules.create_initial_state()
         for proof in proofs:
-            state, _ = remove_proved_tasks(state, proof) or (state, 0)
+            if result := remove_proved_tasks(state, proof):
+                state = result[0]
         self._unproved_masks = {
             (row.run_prefix, row.group, row.first_epoch): read_owners(row) for row in state.open_tasks
         }

@@ -5,14 +5,14 @@ Those belong to a key hash, so they outlive an account and a run. See journal/op
 """
 
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import replace
 
 from loom_mesh.chain.absence import EVICTION_MISS_COUNT, SUSPECT_MISS_COUNT
-from loom_mesh.chain.bitmaps import build_mask, select_members
+from loom_mesh.chain.bitmaps import select_members
 from loom_mesh.chain.checkpoints import KEY_COMMITMENT_BYTES
 from loom_mesh.chain.credit import list_creditable_epochs
 from loom_mesh.chain.epoch_records import Assignment
@@ -117,12 +117,16 @@ def _update_owners(row: OpenTasks, masks: Mapping[bytes, int]) -> OpenTasks:
     return replace(row, owners=_pack_table(_OWNER, owners), visit_counts=_pack_table(_VISIT_COUNT, visit_counts))
 
 
-def remove_owned_tasks(row: OpenTasks, key_hash: bytes, last_epoch: int) -> OpenTasks:
-    if not (epochs := list_owned_epochs(row, key_hash)):
-        return row
-    return _update_owners(
-        row, {key_hash: build_mask(epoch - row.first_epoch for epoch in epochs if epoch > last_epoch)}
-    )
+def remove_owned_tasks(
+    row: OpenTasks, key_hashes: Iterable[bytes], last_epoch: int
+) -> tuple[OpenTasks, Counter[bytes]]:
+    """Return the row without the keys' tasks up to `last_epoch`, and how many each key had."""
+    if not (key_hashes := [key_hash for key_hash in key_hashes if key_hash in row.owners]):
+        return row, Counter()
+    owners, removed_mask = read_owners(row), (2 << last_epoch - row.first_epoch) - 1
+    masks = {key_hash: owners[key_hash] for key_hash in key_hashes if key_hash in owners}
+    counts = Counter({key_hash: (mask & removed_mask).bit_count() for key_hash, mask in masks.items()})
+    return _update_owners(row, {key_hash: mask & ~removed_mask for key_hash, mask in masks.items()}), counts
 
 
 def replace_rows(state: ChainState, rows: Iterable[OpenTasks]) -> ChainState:
@@ -250,7 +254,8 @@ def void_tasks_of_offenders(parent: ChainState, state: ChainState) -> ChainState
     for node_id, ban in state.banned.items():
         if parent.banned.get(node_id) != ban and not state.is_creditable(ban, 0):
             key_hash = state.get_key_hash(node_id)
-            state = replace_rows(state, (remove_owned_tasks(row, key_hash, 2**31) for row in state.open_tasks))
+            rows = (remove_owned_tasks(row, [key_hash], get_window(row)[-1])[0] for row in state.open_tasks)
+            state = replace_rows(state, rows)
     return state
 
 

@@ -129,8 +129,9 @@ class StateEditor:
     def apply_late_proof(self, proof: LateProof) -> bool:
         if (result := remove_proved_tasks(self._state, proof)) is None:
             return False
-        self._state, task_count = result
-        self._registry.add_key_credit(proof.key_hash, task_count)
+        self._state, task_counts = result
+        for key_hash, task_count in task_counts.items():
+            self._registry.add_key_credit(key_hash, task_count)
         return True
 
     def build_credit_state(self) -> ChainState:

@@ -27,6 +27,7 @@ INVITATION_ID_BYTES = 8
 RUN_PREFIX_BYTES = 8
 MAX_PERIOD_EPOCHS = 40
 MAX_TALLY_LENGTH = 24
+MAX_PARTNER_COUNT, PARTNER_TAG_BYTES = 128, 4
 MAX_STEERING_KEY_COUNT = 7
 MAX_MERGE_INPUT_COUNT = 16
 
@@ -253,6 +254,8 @@ class LateProof(Record, frozen=True, omit_defaults=True, tag=62):
     signature: SchnorrSignature
     # Packed as in a row: those of its earlier tasks that the chain lacks, for members that stopped at one of them.
     witnessed_commitments: Annotated[bytes, Meta(max_length=MAX_PERIOD_EPOCHS * COMMITMENT_BYTES)] = b""
+    # Tags of the further owners of an inherited row whose proofs the author has verified.
+    partners: Annotated[bytes, Meta(max_length=MAX_PARTNER_COUNT * PARTNER_TAG_BYTES)] = b""
 
 
 class Equivocation(Record, frozen=True, tag=4):

@@ -5,6 +5,8 @@ hash depends on every task since the group's offset was cleared, so one signatur
 journal/bugs/credit-needs-absent-peers.md.
 """
 
+from collections import Counter
+
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import build_mask, select_members
@@ -27,7 +29,7 @@ from loom_mesh.chain.open_credit import (
     remove_owned_tasks,
     replace_rows,
 )
-from loom_mesh.chain.records import COMMITMENT_BYTES, Forgery, LateProof, OpenTasks, hash_statement
+from loom_mesh.chain.records import COMMITMENT_BYTES, PARTNER_TAG_BYTES, Forgery, LateProof, OpenTasks, hash_statement
 from loom_mesh.chain.signing import Verifier
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.hashing import hash_values
@@ -65,14 +67,20 @@ def add_attested_commitment(verifier: Verifier, state: ChainState, item: Forgery
     return add_commitments(state, assignment, {group: item.statement.commitments})
 
 
-def build_late_proof_message(key_hash: bytes, witnessed_commitments: bytes = b"") -> bytes:
+def build_late_proof_message(key_hash: bytes, witnessed_commitments: bytes = b"", partners: bytes = b"") -> bytes:
     """It names no run, because the signing key belongs to one task, and a successor accepts the same proof."""
-    return hash_values("late proof", key_hash + witnessed_commitments)
+    additions = (witnessed_commitments, partners) if witnessed_commitments or partners else ()
+    return hash_values("late proof", key_hash, *additions)
+
+
+def derive_partner_tag(row: OpenTasks, epoch: int, key_hash: bytes) -> bytes:
+    """The commitment is newer than every owner's key, so nobody can choose a key with the tag of another."""
+    return hash_values("partner", read_commitments(row).get(epoch, b""), key_hash)[:PARTNER_TAG_BYTES]
 
 
 def recover_update_key(proof: LateProof) -> bytes:
     """Return the key under which `proof` is signed, or empty bytes."""
-    message = build_late_proof_message(proof.key_hash, proof.witnessed_commitments)
+    message = build_late_proof_message(proof.key_hash, proof.witnessed_commitments, proof.partners)
     if proof.key:
         return proof.key if verify_update_signature(proof.key, message, proof.signature) else b""
     return recover_public_key(message, proof.signature)
@@ -120,26 +128,35 @@ def _list_open_epochs(state: ChainState, row: OpenTasks) -> set[int]:
     return epochs
 
 
-def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[ChainState, int] | None:
+def _list_partners(row: OpenTasks, proof: LateProof) -> list[bytes]:
+    if not proof.partners or row.run_prefix == CURRENT_RUN:
+        return []
+    tags = {
+        proof.partners[start : start + PARTNER_TAG_BYTES] for start in range(0, len(proof.partners), PARTNER_TAG_BYTES)
+    }
+    return [key_hash for key_hash in read_owners(row) if derive_partner_tag(row, proof.epoch, key_hash) in tags]
+
+
+def _apply_to_row(state: ChainState, proof: LateProof, row: OpenTasks) -> tuple[ChainState, Counter[bytes]] | None:
     epochs = [epoch for epoch in list_owned_epochs(row, proof.key_hash) if epoch <= proof.epoch]
-    remainder, task_count = remove_owned_tasks(row, proof.key_hash, proof.epoch), len(epochs)
+    remainder, task_counts = remove_owned_tasks(row, [proof.key_hash, *_list_partners(row, proof)], proof.epoch)
     if row.run_prefix == CURRENT_RUN:
         periods = list(state.credit_periods)
         for index, previous in enumerate(state.credit_periods):
             if previous.group == proof.group:
                 periods[index] = _credit_period(state, previous, proof, row.first_epoch)
-                task_count += (sum(periods[index].credited) - sum(previous.credited)).bit_count()
+                task_counts[proof.key_hash] += (sum(periods[index].credited) - sum(previous.credited)).bit_count()
         proved_tasks = (*state.proved_tasks, *((proof.key_hash, epoch) for epoch in epochs))
         state = replace(state, credit_periods=tuple(periods), proved_tasks=proved_tasks)
     if packed := proof.witnessed_commitments:
         remainder = add_witnessed_commitments(remainder, packed, proof.epoch, _list_open_epochs(state, remainder))
-    if not task_count and remainder == row:
+    if not task_counts.total() and remainder == row:
         return None
-    return replace_rows(state, (remainder if item is row else item for item in state.open_tasks)), task_count
+    return replace_rows(state, (remainder if item is row else item for item in state.open_tasks)), task_counts
 
 
-def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, int] | None:
-    """Return `state` without the open tasks that `proof` covers, and their count, or None if it changes nothing."""
+def remove_proved_tasks(state: ChainState, proof: LateProof) -> tuple[ChainState, Counter[bytes]] | None:
+    """Return `state` without the tasks that `proof` covers, and their count by key hash, or None if nothing changes."""
     results = (_apply_to_row(state, proof, row) for row in state.open_tasks if opens_commitment(proof, row))
     if (result := next(filter(None, results), None)) is None:
         return None

@@ -4,6 +4,8 @@ import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
+import msgspec
+
 from loom_mesh.chain.open_credit import iterate_owned_tasks
 from loom_mesh.chain.records import RUN_PREFIX_BYTES, LateProof, hash_public_key
 from loom_mesh.chain.state import ChainState
@@ -18,6 +20,7 @@ from loom_mesh.overlay.timers import Timers
 from loom_mesh.storage.archive import LATE_PROOFS_KEY
 
 MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 1.0, 30.0  # Between rounds. It doubles while no new proof arrives.
+MAX_REPORT_BYTES = 2048  # A proof can have almost 1 kB of commitments and partners.
 HANDOVER_HOLDER_COUNT = 3
 HANDOVER_PEER_COUNT = 8  # Asked in each round.
 HANDOVER_ROUND_HOPS = 8
@@ -114,7 +117,10 @@ class LateProofExchange:
         """Return the latest proofs, and random earlier ones."""
         count = MAX_REPORTED_PROOF_COUNT // 2
         earlier, latest = self._proofs[:-count], self._proofs[-count:]
-        return *latest, *self._random.sample(earlier, min(count, len(earlier)))
+        proofs = [*latest, *self._random.sample(earlier, min(count, len(earlier)))]
+        while len(msgspec.msgpack.encode(proofs)) > MAX_REPORT_BYTES:
+            del proofs[self._random.randrange(len(proofs))]
+        return tuple(proofs)
 
     def _start_round(self) -> None:
         """Most members may have stopped since the end, so the most recently learned contacts are asked too."""

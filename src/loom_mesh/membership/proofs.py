@@ -66,10 +66,12 @@ class ProofSchedule:
 
 
 @functools.lru_cache(maxsize=64)  # A node lists its due proofs several times per epoch.
-def create_late_proof(key_hash: bytes, epoch: int, result: TaskResult, witnessed_commitments: bytes = b"") -> LateProof:
-    message = build_late_proof_message(key_hash, witnessed_commitments)
+def create_late_proof(
+    key_hash: bytes, epoch: int, result: TaskResult, witnessed_commitments: bytes = b"", partners: bytes = b""
+) -> LateProof:
+    message = build_late_proof_message(key_hash, witnessed_commitments, partners)
     signature = create_recoverable_signature(derive_update_scalar(result.change_hash), message)
-    return LateProof(key_hash, epoch, result.group, b"", signature, witnessed_commitments)
+    return LateProof(key_hash, epoch, result.group, b"", signature, witnessed_commitments, partners)
 
 
 def _witness_commitments(row: OpenTasks, epochs: Iterable[int], results: Mapping[int, TaskResult]) -> bytes:
@@ -93,7 +95,7 @@ def _iterate_secrets(results: Mapping[int, TaskResult], row: OpenTasks, epoch: i
         yield hash_period_results({item: results[item].change_hash for item in epochs}, epochs)
 
 
-def _prove_tasks(
+def prove_tasks(
     key_hash: bytes, row: OpenTasks, epochs: list[int], results: Mapping[int, TaskResult]
 ) -> LateProof | None:
     """Return the proof that covers most of `epochs`. It opens no commitment that `row` keeps only for other tasks."""
@@ -117,7 +119,7 @@ def iterate_late_proofs(state: ChainState, public_key: bytes, results: ResultsBy
     """Yield one proof for each row of an ended run in which the key has tasks."""
     key_hash, results = hash_public_key(public_key), {key[:RUN_PREFIX_BYTES]: item for key, item in results.items()}
     for row, epochs in iterate_owned_tasks(state, key_hash):
-        if proof := _prove_tasks(key_hash, row, epochs, results.get(row.run_prefix, {})):
+        if proof := prove_tasks(key_hash, row, epochs, results.get(row.run_prefix, {})):
             yield proof
 
 
@@ -159,7 +161,7 @@ def iterate_due_proofs(
     for row in state.open_tasks:
         if row.run_prefix == CURRENT_RUN and (key_hash in row.owners or row.group in due_groups.values()):
             epochs = [epoch for epoch, group in due_groups.items() if group == row.group and epoch in get_window(row)]
-            if proof := _prove_tasks(key_hash, row, epochs + list_owned_epochs(row, key_hash), results):
+            if proof := prove_tasks(key_hash, row, epochs + list_owned_epochs(row, key_hash), results):
                 yield proof
 
 

@@ -19,7 +19,7 @@ CONGESTION_SHARE = 0.85  # Of a body, forwarded in one epoch.
 def is_routine(state: ChainState, operation: Operation) -> bool:
     """A miss does not exempt a new profile, since one attendance can miss a third of the registry."""
     if not isinstance(operation, Presence):
-        return isinstance(operation, LateProof)
+        return isinstance(operation, LateProof) and not operation.partners
     if (
         operation.node_id not in state.registry
         or state.missed_heartbeats.get(operation.node_id, 0) >= SUSPECT_MISS_COUNT

@@ -30,12 +30,8 @@ class DepositExchange:
     def list_proofs(self) -> list[LateProof]:
         return [deposit.proof for deposit in self._deposits.list_deposits()]
 
-    def handle_deposit(self, sender: int, message: ProofDeposit) -> None:
-        state = self._services.tip.state
-        proof = LateProof(
-            message.key_hash or state.get_key_hash(sender), message.epoch, message.group, b"", message.signature
-        )
-        self._deposits.add_proof(state, sender, proof)
+    def add_proof(self, sender: int, proof: LateProof) -> None:
+        self._deposits.add_proof(self._services.tip.state, sender, proof)
         self._store_deposits()
 
     def handle_epoch(self) -> list[LateProof]:

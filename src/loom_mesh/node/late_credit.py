@@ -1,7 +1,9 @@
 """Proves tasks whose credit is still open: those of retired runs, of a finished run, and of removed keys."""
 
 from loom_mesh.chain.inherited_credit import InheritedCredit, has_inherited_tasks
-from loom_mesh.chain.records import Operation, hash_public_key
+from loom_mesh.chain.open_credit import iterate_owned_tasks
+from loom_mesh.chain.records import LateProof, Operation, hash_public_key
+from loom_mesh.membership.joint_proofs import END_EPOCH, JointProofs
 from loom_mesh.membership.late_proofs import LateCreditChanged, LateProofExchange
 from loom_mesh.membership.leaver import HandOverProofs
 from loom_mesh.membership.proofs import ResultsByRun, iterate_late_proofs
@@ -30,6 +32,8 @@ class LateCredit:
         self._store_inherited_proofs()
         self._removed_key_prover = RemovedKeyProver(services.outbox)
         self._deposits = DepositExchange(services, archives.values())
+        is_early = services.tip.state.epoch < END_EPOCH and has_inherited_tasks(services.tip.state)
+        self._joint = JointProofs(services.outbox, services.local.rules.create_initial_state()) if is_early else None
         self._exchange: LateProofExchange | None = None  # Once the run has finished.
         services.effects.subscribe(LateCreditChanged, lambda effect: services.reporter.record_credit(effect.state))
         services.effects.subscribe(HandOverProofs, self._hand_over_proofs)
@@ -37,7 +41,12 @@ class LateCredit:
     def select_proofs(self) -> list[Operation]:
         """Return the proofs that the next block should hold."""
         state, public_key = self._services.tip.state, self._services.local.key.public_key
-        self._services.membership.deposited_proofs = deposited = self._deposits.handle_epoch()
+        membership = self._services.membership
+        membership.deposited_proofs = deposited = self._deposits.handle_epoch()
+        if self._joint and self._joint.is_active(state):
+            deposited += self._joint.handle_epoch(self._services.local, self._retired_results)
+            if not membership.is_leaving:
+                return [*deposited]
         own_proofs = iterate_late_proofs(state, public_key, self._get_results())
         return [*self._forwarded.select_proofs(state), *deposited, *own_proofs]
 
@@ -53,7 +62,10 @@ class LateCredit:
             self._exchange.prove_results(self._get_results())
 
     def handle_deposit(self, sender: int, deposit: ProofDeposit) -> None:
-        self._deposits.handle_deposit(sender, deposit)
+        key_hash = deposit.key_hash or self._services.tip.state.get_key_hash(sender)
+        proof = LateProof(key_hash, deposit.epoch, deposit.group, b"", deposit.signature)
+        if deposit.key_hash or not (self._joint and self._joint.add_proof(self._services.local, proof)):
+            self._deposits.add_proof(sender, proof)
 
     def handle_refusal(self, peer: Peer) -> None:
         self._removed_key_prover.handle_refusal(self._services.local, peer, self._get_results())
@@ -78,8 +90,9 @@ class LateCredit:
         if len(proofs := list(dict.fromkeys([*stored, *self._forwarded.proofs]))) > len(stored):
             services.writer.write_values({LATE_PROOFS_KEY: proofs})
         key_hash = hash_public_key(services.local.key.public_key)
-        own_proofs = (proof for proof in proofs if proof.key_hash == key_hash or proof.witnessed_commitments)
-        services.reporter.inherited_credit = InheritedCredit(services.local.rules, own_proofs)
+        if groups := {row.group for row, _ in iterate_owned_tasks(services.tip.state, key_hash)}:
+            own_proofs = (proof for proof in proofs if proof.group in groups)  # With their witnesses.
+            services.reporter.inherited_credit = InheritedCredit(services.local.rules, own_proofs)
 
     def _add_deposits(self) -> None:
         """No block of a finished run shows who has lost its store."""
