@@ -38,7 +38,11 @@ are expensive after a restart of all nodes, when each needs a new path (simulate
 
 The overruns are at public nodes, by up to 17%, and consist mostly of handshakes. Safety outranks the cap, so they stay open.
 
-**Not covered.** A peer that holds a signature but answers no query in time, while another member answers without it.
+**A late or silent holder.** A peer may hold a signature but answer no query in time, while another member answers without it. Such a peer now sends that signature
+unasked once a handshake shows it the [new process](memory-snapshots.md#a-clock-that-stands-still), and that handshake precedes any vote to it.
+
+No fix is possible for a holder that is cut off or withholds it. The node then has the same disk and messages as one that never signed and whose aggregator has crashed or is hostile.
+That node must vote, or one fault would halt a bare quorum. The expected failure is `test_restored_node_signs_nothing_although_the_holders_of_its_signatures_withhold_them`.
 
 **Test.** `tests/consensus/test_rollback_check.py`: crashed aggregators, silent peers, full windows, the commit vote, the sole public node
 and the coverage of the registry. A simulated restore of 59 of 60 nodes forked neither before nor after the change, on four seeds.

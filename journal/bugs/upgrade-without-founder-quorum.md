@@ -26,8 +26,17 @@ its heartbeats were three epochs old. After a restart of all nodes, both became 
 
 **Tests.** `tests/node/test_upgrade_watcher.py`, the tests of misses in `tests/chain/test_steering.py`, and `test_successor_without_a_quorum_of_founders_asks_for_action`.
 
-## Why fresh signatures do not close the gap
+## Why no fix is possible
 
-A fresh quorum of founders could sign the activation. That moves the window, and does not close it: founders that crash just after signing look the same
-to the chain as those that do not. With six of seven ready and two crashed, four keys run the new protocol. Counting the unready node as a founder would pass the test,
-but that node cannot vote. Only requiring every node to be ready closes the gap, and then one volunteer blocks the upgrade. This is an argument, not a measurement.
+Take seven nodes, of which six are ready. The old run tolerates two faults, and the expected failure asks that four founders start the successor. This is an argument, not a measurement.
+
+| Option | Why it fails |
+|---|---|
+| Four of the six certify the first blocks | Founders that have crashed equal founders behind a partition. Two hostile ones could then form a quorum with each pair of honest ones, and fork the run. The old run tolerates those two, and safety outranks availability |
+| The unready node is a founder | The test passes, but five of seven must vote, and only four run the protocol |
+| Fresh signatures of the founders activate the upgrade | That moves the window: the two can crash just after signing |
+| The old quorum, four founders and the unready node, can revoke the upgrade | The old run must give up that right at some moment, or both runs can continue. The two can crash just after it |
+| Every node must be ready | It closes the gap, but one volunteer then blocks every upgrade |
+
+A crash just before the end thus cannot be told from one just after the successor's start, and a third of the founders halt the successor as a third of the registry halts any run.
+Nothing is lost meanwhile. It resumes when one of them returns, or with `loom migrate --members`.

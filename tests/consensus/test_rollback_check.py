@@ -13,9 +13,21 @@ from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import Poll, SignatureReport, SignedVote
 from loom_mesh.node.rollback_check import RollbackCheck, _select_polled_peers
+from loom_mesh.node.signing_guard import SigningGuard
 from loom_mesh.node.vote_store import NONCE_KEY
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
+
+
+@pytest.fixture
+def unrequested_reports():
+    """Without this fixture peers send none, so that they hide no failure of the check."""
+
+
+@pytest.fixture(autouse=True)
+def _select_reports(request, monkeypatch):
+    if "unrequested_reports" not in request.fixturenames:
+        monkeypatch.setattr(SigningGuard, "report_signature", lambda *_: None)
 
 
 def take_snapshots(hosts):
@@ -282,6 +294,8 @@ def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs
 def test_node_restored_with_its_memory_signs_nothing_in_an_epoch_where_it_has_voted_since(
     seed, has_clock_advanced, keeps_sessions, monkeypatch
 ):
+    if not has_clock_advanced:
+        monkeypatch.undo()  # Only unrequested reports reveal that restore.
     simulation = Simulation(create_small_config(node_count=7, seed=seed, training_seconds=20))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
     aggregators = simulation.hosts[0].process.core.consensus.list_vote_candidates(Kind.PREPARE, 0)[:2]
@@ -319,7 +333,7 @@ def restore_just_before_vote(keeps_sessions):
 
 
 @pytest.mark.parametrize("keeps_sessions", [False, True])
-def test_no_honest_peer_receives_a_vote_that_precedes_the_proof_of_a_restore(keeps_sessions):
+def test_no_honest_peer_receives_a_vote_that_precedes_the_proof_of_a_restore(keeps_sessions, unrequested_reports):
     simulation, host = restore_just_before_vote(keeps_sessions)
     simulation.advance_time(120)
     for other in simulation.hosts:
@@ -330,7 +344,7 @@ def test_no_honest_peer_receives_a_vote_that_precedes_the_proof_of_a_restore(kee
     assert not host.process.core.services.votes.has_log()
 
 
-def test_restored_process_signs_nothing_before_its_first_datagram_arrives(request):
+def test_restored_process_signs_nothing_before_its_first_datagram_arrives(request, unrequested_reports):
     simulation, _ = restore_just_before_vote(keeps_sessions=True)
     simulation.advance_time(5)
     reason = "until a datagram arrives or its clock jumps, a restored process equals the original"
@@ -338,7 +352,7 @@ def test_restored_process_signs_nothing_before_its_first_datagram_arrives(reques
     assert not list_forks(simulation)
 
 
-def test_restored_node_signs_nothing_although_the_holders_of_its_signatures_withhold_them(request):
+def test_restored_node_signs_nothing_although_the_holders_of_its_signatures_withhold_them(request, unrequested_reports):
     simulation, host = pause_after_snapshot(0)
     for other in simulation.hosts:
         if other.process.core.consensus.find_latest_signature(host.index):
@@ -395,3 +409,37 @@ def test_report_that_arrives_after_the_check_has_ended_still_discards_the_log(mo
     for arguments in late_answers:
         handle_report(*arguments)
     assert not core.services.votes.has_log()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_holder_whose_answers_are_lost_reports_the_signature_without_a_query(seed, unrequested_reports):
+    simulation, host = pause_after_snapshot(seed)
+    for other in simulation.hosts:
+        if (consensus := other.process.core.consensus).find_latest_signature(host.index):
+            consensus._report_counts[host.index] = 2**30  # It answers no query.
+            consensus._report_counts.clear = lambda: None
+    assert_discards_log(simulation, host)
+
+
+@pytest.mark.parametrize("keeps_sessions", [False, True])
+def test_process_restored_without_a_jump_of_its_clock_registers_again(keeps_sessions, unrequested_reports):
+    simulation = Simulation(create_small_config(node_count=7))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(4))
+    host, start_time = simulation.hosts[0], simulation.scheduler.now
+    votes, restore_snapshot = host.process.core.services.votes, take_memory_snapshot(simulation, host, keeps_sessions)
+    assert simulation.run_to_epoch(12)
+    restore_snapshot()
+    host.process.clock._offset_seconds -= simulation.scheduler.now - start_time
+    assert simulation.run_until(lambda: not votes.has_log(), 10)
+    assert simulation.run_until(lambda: votes.has_votes() and votes.get_log_epoch() > 12, 120)
+    assert list_forks(simulation) == []
+
+
+def test_forged_unrequested_report_changes_nothing():
+    simulation = Simulation(create_small_config(node_count=4))
+    assert simulation.run_to_epoch(4)
+    (core, forger), topic = (host.process.core for host in simulation.hosts[:2]), Topic(Kind.PREPARE, 9)
+    vote = SignedVote(topic, bytes(32), forger.local.sign_vote(topic, bytes(32)))
+    report = SignatureReport(0, (vote,), is_requested=False)
+    core.handle_message(Peer(forger.local.key.transport_key), msgspec.msgpack.encode(report))
+    assert core.signing.may_sign(core.tip.state.epoch + 1)
