@@ -26,6 +26,8 @@ from loom_mesh.chain.records import (
     Attendance,
     Body,
     Declaration,
+    FalseResult,
+    Join,
     Operation,
     Presence,
     QuorumOperation,
@@ -34,6 +36,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.registry import MAX_PENDING_EPOCHS
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.signatures import FailureCounter
+from loom_mesh.membership.epoch_lengths import is_slow_epoch
 from loom_mesh.membership.pool import (
     ARRAY_HEADER_BYTES,
     SHORT_OPERATION_BYTES,
@@ -68,6 +71,7 @@ MIN_RECEIPT_GAIN = 1.2  # A period's second collector sends nearly the same rece
 MAX_REORDERING_COUNT = 2  # For one sender in one epoch.
 # Per epoch, the pushes of short urgent operations that precede parts. Presences and removals have this much each.
 PRIORITY_ALLOWANCE_BYTES = 1000
+CONGESTED_BODY_SHARE = 1 / 3  # Besides an attendance. Full relays have dropped operations, whose repair no cap stops.
 UPLOAD_FACTOR = 1.35  # Pushes and replies end at this multiple of one body for each planned child.
 REQUEST_TIMEOUT_HOPS = 4
 MAX_REQUESTED_COUNT = 24  # From one peer in one epoch.
@@ -107,6 +111,12 @@ def _is_urgent(state: ChainState, operation: Operation) -> bool:
     return isinstance(operation, QuorumOperation) and not is_routine(state, operation)
 
 
+def _can_wait(state: ChainState, operation: Operation) -> bool:
+    """Return whether `operation` stays valid for many blocks, and no vote depends on it."""
+    is_return = isinstance(operation, Presence) and operation.node_id not in state.registry
+    return is_return or isinstance(operation, Join | Receipt | FalseResult) or is_routine(state, operation)
+
+
 def _is_overdue_receipt(state: ChainState, operation: Operation) -> bool:
     """A small mesh promises prompt credit, so a late receipt does not wait until it has spread."""
     if not (isinstance(operation, Receipt) and needs_prompt_credit(state)):
@@ -140,7 +150,7 @@ class OperationGossip:
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
         self._routine_bytes = self._surplus_request_count = 0
-        self._finalization_time = outbox.time()
+        self._finalization_time, self._previous_epoch_seconds = outbox.time(), 0.0
         self.has_failed_view = False  # In the open epoch. Full relays may then have dropped its operations.
         self.has_failed_block = False  # Likewise. Nodes may have lacked its operations, and cannot afford a repair.
         self.routine_rate = RoutineRate(local.plan.body_bytes)
@@ -148,6 +158,7 @@ class OperationGossip:
     def handle_finalization(self, local: LocalState, has_failed_round: bool) -> None:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
         self._local, now = local, self._outbox.time()
+        self._previous_epoch_seconds = now - self._finalization_time
         self._finalization_time, self.has_failed_view, self.has_failed_block = now, False, False
         self.routine_rate.record_epoch(self._routine_bytes, self._quotas.count_bytes(), len(local.state.registry))
         self._quotas = Quotas(local.plan.body_bytes)
@@ -169,6 +180,14 @@ class OperationGossip:
         refused_offers, self._refused_offers = self._refused_offers, {}
         for node_id, ids in refused_offers.items():
             self.handle_announcement(node_id, OperationAnnouncement(tuple(ids)))
+
+    def is_congested(self) -> bool:
+        """Return whether the previous epoch was slow, or the open one is. Parts and votes then need every byte."""
+        seconds = max(self._previous_epoch_seconds, self._outbox.time() - self._finalization_time)
+        return is_slow_epoch(self._local, seconds)
+
+    def must_defer(self, operation: Operation) -> bool:
+        return self.is_congested() and _can_wait(self._local.state, operation)
 
     def _select_retained_items(self) -> dict[bytes, _Forwarded]:
         """An operation that waits for room in a body stays, so that its repetitions do not spread again."""
@@ -233,6 +252,9 @@ class OperationGossip:
         spread += self._list_named_operations()  # Their block may have failed.
         spread = [operation for operation in spread if not expires_before_block(state, operation, epoch)]
         inline_bytes = compute_inline_bytes(self._local.plan, len(state.registry), has_attendance=must_inline)
+        if self.is_congested():
+            max_bytes = CONGESTED_BODY_SHARE * self._local.plan.body_bytes + len(state.registry) / 8
+            return pool.select_body(self._local.rules, state, declarations, spread, inline_bytes, max_bytes)
         body = pool.select_body(self._local.rules, state, declarations, spread, inline_bytes)
         return body + self._select_inline_backlog(state, epoch, body) if must_inline else body
 
@@ -347,7 +369,8 @@ class OperationGossip:
             self._record_duplicate(known, sender)
         elif not self._has_recent_version(operation):
             state, is_climbing = self._get_pending_state(), not self._is_above(sender)
-            if not self._quotas.has_room(state, operation, self._find_climbing_quota(sender)):
+            has_room = self._quotas.has_room(state, operation, self._find_climbing_quota(sender))
+            if not has_room or (is_climbing and self.must_defer(operation)):
                 return False
             pending_ids, failure_count = self._get_pending().operation_ids, self._scheme.failure_count
             if operation_id in pending_ids if known else self._apply_operation(sender_key, operation):

@@ -270,17 +270,19 @@ class OperationPool:
         declarations: Sequence[Declaration] = (),
         spread: Iterable[Operation] = (),
         inline_bytes: float = math.inf,
+        max_bytes: float = math.inf,
     ) -> Body:
-        """Return the operations that apply to `state`, as far as they fit a body. `spread` ones win ties.
+        """Return the operations that apply to `state`, as far as they fit a body and `max_bytes`.
 
-        The others travel in the outline, and take at most `inline_bytes`.
+        `spread` ones win ties. The others travel in the outline, and take at most `inline_bytes`.
         A sender is ignored after its first invalid signature. A limit on all of them would let hostile nodes empty it.
         """
         senders: dict[Operation, set[bytes]] = {operation: set() for operation in spread}
         for sender_key, operation in self.iterate_operations():
             if senders.get(operation) != set():
                 senders.setdefault(operation, set()).add(sender_key)
-        scheme, free_bytes = FailureCounter(rules.scheme), rules.genesis.plan.body_bytes - ARRAY_HEADER_BYTES
+        scheme = FailureCounter(rules.scheme)
+        free_bytes = min(max_bytes, rules.genesis.plan.body_bytes) - ARRAY_HEADER_BYTES
         editor = StateEditor(rules.genesis, scheme, state)
         body: dict[object, Operation] = {}
         ignored_senders: set[bytes] = set()

@@ -23,12 +23,14 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.chain.registry import MAX_REGISTRY_SIZE
 from loom_mesh.chain.state import ChainState
-from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.membership.witnesses import expects_reports
+from loom_mesh.chain.thresholds import compute_quorum, count_hostile_nodes
+from loom_mesh.membership.epoch_lengths import expects_reports, is_large_mesh
 from loom_mesh.overlay.local_state import LocalState
 
 MAX_UNVERIFIED_EPOCHS = 2  # On the claims of peers, a Presence may name an epoch this far beyond the ledger.
 URGENT_MISS_COUNT = 5  # From this many misses on, no Presence waits for a draw.
+CHURN_SUSPECT_SHARE = 0.03  # Of the registry. The presences of more suspects always do, since no body could hold them.
+RETURN_COHORT_EPOCHS = 2  # Nodes whose removals are this close probably return at the same time.
 DEPARTURE_RANGE_SIZE = 64
 MAX_DEPARTURE_SENDER_COUNT = 16  # A range has a second collector if that leaves no more than this many.
 
@@ -42,8 +44,8 @@ class Applicant(NamedTuple):
 class Registration(NamedTuple):
     operation: Join | Presence
     author_count: float  # Bounds the nodes that have the same cause to send one now.
-    # If its cause is this node's misses: the nodes among which few senders are drawn. The next attendance clears most.
-    suspect_count: int = 0
+    sender_count: int = 1  # The nodes among which few senders are drawn. The next attendance clears most suspects.
+    is_suspect: bool = False  # Its cause is this node's misses.
     is_endangered: bool = False  # Its misses have reached `URGENT_MISS_COUNT`.
 
 
@@ -58,14 +60,36 @@ def must_await_history(state: ChainState, node_id: int | None) -> bool:
     return holder_count < compute_quorum(len(state.registry))
 
 
+def _count_returning_nodes(state: ChainState, node_id: int) -> int:
+    """Half of them count, since their presences may take half of a body."""
+    own_epoch = state.removal_epochs[node_id]
+    return sum(abs(epoch - own_epoch) <= RETURN_COHORT_EPOCHS for epoch in state.removal_epochs.values()) // 2
+
+
+def _is_mass_absence(local: LocalState, state: ChainState, suspect_count: int, is_congested: bool) -> bool:
+    """Hostile nodes can miss heartbeats to dilute the draw, so they do not count unless the mesh `is_congested`."""
+    node_count = len(state.registry)
+    hostile_count = 0 if is_congested else count_hostile_nodes(node_count, local.rules.genesis.config.mesh)
+    return is_large_mesh(state) and suspect_count > hostile_count + CHURN_SUSPECT_SHARE * node_count
+
+
 def create_registration(
-    local: LocalState, state: ChainState, applicant: Applicant, nonce: bytes, departure_epoch: int, lag_epochs: int = 0
+    local: LocalState,
+    state: ChainState,
+    applicant: Applicant,
+    nonce: bytes,
+    departure_epoch: int,
+    lag_epochs: int = 0,
+    is_congested: bool = False,
 ) -> Registration | None:
     """Return the operation, if any is due, that gets this node into the registry of `state` or keeps it there.
 
     `departure_epoch` is that of the latest Departure that this node signed before it restarted.
     `lag_epochs` is the mesh's lead over this node's tip. Each is a miss that `state` may not count yet.
     """
+    latest_epoch = local.state.epoch + lag_epochs
+    if is_large_mesh(state):  # Its evictions take long enough to wait for the misses in `state`.
+        lag_epochs = max(0, latest_epoch - state.epoch)
     key, (name, ticket, profile) = local.key, applicant
     node_id = state.find_node_id(key.transport_key)
     needs_history = node_id not in state.registry and not state.has_history_quorum(len(state.registry) + 1)
@@ -93,14 +117,18 @@ def create_registration(
         author_count = len(state.registry)
     else:
         return None
-    suspect_count, miss_count = 0, state.missed_heartbeats.get(node_id, 0)
+    sender_count, miss_count = 1, state.missed_heartbeats.get(node_id, 0)
     due_count = count_due_misses(state, miss_count)
-    if node_id in state.registry and miss_count + lag_epochs >= miss_limit:
-        can_wait = due_count + lag_epochs < URGENT_MISS_COUNT and not (nonce or departed or expects_reports(local))
-        suspect_count = 1 + can_wait * sum(count >= miss_count for count in state.missed_heartbeats.values())
-    epoch = max(state.epoch, min(local.state.epoch + lag_epochs, state.epoch + MAX_UNVERIFIED_EPOCHS))
+    if is_suspect := node_id in state.registry and miss_count + lag_epochs >= miss_limit:
+        suspect_count = sum(count >= miss_count for count in state.missed_heartbeats.values())
+        can_wait = due_count + lag_epochs < URGENT_MISS_COUNT and not expects_reports(local)
+        can_wait |= _is_mass_absence(local, state, suspect_count, is_congested)
+        sender_count += suspect_count * (can_wait and not (nonce or departed))
+    elif node_id not in state.registry:
+        sender_count = _count_returning_nodes(state, node_id)
+    epoch = max(state.epoch, min(latest_epoch, state.epoch + MAX_UNVERIFIED_EPOCHS))
     presence = local.sign_operation(Presence(node_id, epoch, b"", profile, nonce))
-    return Registration(presence, author_count, suspect_count, due_count >= URGENT_MISS_COUNT)
+    return Registration(presence, author_count, sender_count, is_suspect, due_count >= URGENT_MISS_COUNT)
 
 
 def create_departure(local: LocalState, registry_index: int) -> Departure:

@@ -7,22 +7,9 @@ from loom_mesh.chain.absence import SUSPECT_MISS_COUNT, find_cancelled_misses, l
 from loom_mesh.chain.bitmaps import build_mask, encode_mask
 from loom_mesh.chain.records import Absence, Operation
 from loom_mesh.chain.state import ChainState
+from loom_mesh.membership.epoch_lengths import expects_reports, get_long_epoch_seconds
 from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.overlay.local_state import LocalState
-
-MIN_LONG_EPOCH_SECONDS = 4  # On fast links, the nominal epoch is shorter than a pause of a busy process.
-LARGE_REGISTRY_SIZE, MAX_LONG_EPOCH_FACTOR = 200, 2.5
-
-
-def _get_long_epoch_seconds(local: LocalState) -> float:
-    """A body holds the presences of few suspects, so a large registry waits until churn endangers its quorum."""
-    factor = min(MAX_LONG_EPOCH_FACTOR, max(1, len(local.state.registry) / LARGE_REGISTRY_SIZE))
-    return factor * max(MIN_LONG_EPOCH_SECONDS, local.plan.nominal_epoch_seconds)
-
-
-def expects_reports(local: LocalState) -> bool:
-    """Return whether a witness, whose estimate of the epoch time can be twice this node's, may sign reports."""
-    return 2 * local.timing.epoch_seconds >= _get_long_epoch_seconds(local)
 
 
 def select_witnesses(local: LocalState, state: ChainState, operation: Operation) -> list[int]:
@@ -35,7 +22,7 @@ def create_absence(local: LocalState, gossip: OperationGossip) -> Absence | None
     """Return this node's report on the latest block, if it is a witness and `gossip` leaves a suspect."""
     state, node_id = local.state, local.node_id
     suspects = {node for node, count in state.missed_heartbeats.items() if count >= SUSPECT_MISS_COUNT}
-    if node_id is None or not suspects or local.timing.epoch_seconds < _get_long_epoch_seconds(local):
+    if node_id is None or not suspects or local.timing.epoch_seconds < get_long_epoch_seconds(local):
         return None
     assignment = state.recent[-1].assignment
     if node_id not in list_witnesses(assignment):
