@@ -111,21 +111,22 @@ def test_few_of_many_evicted_nodes_return_at_once(large_mesh, cohort_size, expec
     assert sender_count in expected_counts
 
 
+@pytest.mark.slow
 def test_slow_epoch_defers_joins_and_receipts_but_no_attendance(large_mesh, monkeypatch):
     monkeypatch.setattr(gossip, "is_slow_epoch", lambda *_: True)
     core, epoch = get_core(large_mesh, 0), large_mesh.monitor.latest_state.epoch
     join = create_join(large_mesh, large_mesh._create_key("newcomer"), epoch)
-    core.membership.submit_operations([join])
+    newcomer = large_mesh.admit_host()
     deliver_operations(large_mesh, 1, 0, [join])
     assert large_mesh.run_to_epoch(epoch + 5)
     operations = [item for block in large_mesh.monitor.chain.values() for item in block.entry.body]
     assert any(isinstance(item, Attendance) and item.epoch > epoch for item in operations)
     assert not any(isinstance(item, Receipt) and item.last_epoch > epoch for item in operations)
-    assert join not in list_forwarded(core, Join)
+    assert not list_forwarded(core, Join) and len(large_mesh.monitor.latest_state.registry) == NODE_COUNT
     monkeypatch.setattr(gossip, "is_slow_epoch", lambda *_: False)
     assert large_mesh.run_to_epoch(epoch + 12)
     state = large_mesh.monitor.latest_state
-    assert state.has_public_key(join.public_key) and min(state.credits[:NODE_COUNT]) >= epoch + 5
+    assert state.has_public_key(newcomer.settings.key.public_key) and min(state.credits[:NODE_COUNT]) >= epoch + 5
 
 
 def test_leader_names_a_third_of_a_body_after_a_slow_epoch(large_mesh, monkeypatch):
