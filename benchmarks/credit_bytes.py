@@ -17,7 +17,7 @@ from loom_mesh.chain.records import LateProof, Receipt
 from loom_mesh.membership import pool
 from loom_mesh.testbed.simulator.simulation import Simulation
 
-PERIOD_EPOCHS = 32
+PERIOD_EPOCHS = 27
 SETTLING_EPOCHS = 70  # Later tasks can still await their credit.
 
 

@@ -61,7 +61,7 @@ The last two save 1% of a node's bytes, and delay joins as much as the reverted 
 Operations still cost 1.4 to 1.5 bodies (G), and the relays still have three children. Slow nodes now relay last, which lowered the 90th percentile of copies per uplink rate from 3.7 to 3.1 (calculated; [slots](relay-slots.md)).
 
 A relay gives short urgent operations a higher priority only until it has uploaded one body of any operations in an epoch. Among 16 simulated nodes, an attendance then waited 4 s behind receipts,
-and missed the block after a failed view (1 of 24 seeds). The next block counted the misses. An allowance of their own would avoid that, and was not tried.
+and missed the block after a failed view (1 of 24 seeds). The next block counted the misses. They now have [an allowance of their own](bugs/attendance-behind-receipts.md).
 
 Every larger saving needs time, and registrations have none: their validity counts blocks, while their way takes seconds. Shorter epochs use up that margin even without any deferral.
-From block 40 on, joins took 6.8 blocks of 14.5 s instead of 5.9 of 21 s, and 20 of 205 landed in the ninth block, too late, instead of 9 of 236 (R, `692e4bc9` against `64392bb3`). Their authors repeat them.
+From block 40 on, joins took 6.8 blocks of 14.5 s instead of 5.9 of 21 s, and 20 of 205 landed in the ninth block, too late, instead of 9 of 236 (R, `692e4bc9` against `64392bb3`). They are [now valid for 20](bugs/joins-expire.md).

@@ -50,4 +50,4 @@ Attestations take 1.2 to 1.5 s each (real), in four hops of 150 bytes. More root
 Both merges take 16.7 s (alone): by their medians, 3 s until a row's last group, 3.6 s for its sketches, 2 s until the last row, 2.3 s for its averages and 3 s for two attestations. The rest is the slowest slice.
 Priorities now only move time between the stages, since the same slow uplinks carry all of them.
 
-In some real groups, three to six members finished on time and never counted. They may have lacked the group's exact residual; that was not traced.
+In some real groups, three to six members finished on time and never counted. [Most were hostile or newcomers](bugs/credit-over-39-epochs.md), and no honest one lost credit.

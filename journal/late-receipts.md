@@ -91,7 +91,7 @@ A larger share would let them displace joins. [A later rule of the chain](bugs/c
 
 - A first receipt has 168 bytes of key, signature and attestation, which makes 420 per block. Only the rewrite above removes the attestation.
 - It lands a median of 9 epochs after its period, not within the 7 of `count_credit_delay_epochs`. So the oldest task of a period waits about 41 epochs (R, before this change).
-  Release 0.3.0 promised 39, so that and the late members' delay are bugs. The expected failure in `membership/test_late_members.py` covers only the late members: 32 epochs against a bound of 21 (S).
+  Release 0.3.0 promised 39, so that and the late members' delay are bugs. [Both were fixed later](bugs/credit-over-39-epochs.md).
 - I expected the late members to fill the table of open credit. Present owners level off at about 80 kB. What grows is the rows of keys that never return, by 100 bytes per block, and the commitments that those keep, by 450:
   about 0.45 MB in 830 blocks (C, from 129 real ones). Keeping fewer commitments would forfeit the last tasks of a node that does return.
 

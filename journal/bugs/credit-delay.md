@@ -5,14 +5,13 @@
 **Measured (simulated, 16 nodes, 40 epochs).** Without faults, all 592 credits took three to five epochs. With one crash, 9 of 554 took
 six or seven, and with 60% of the nodes behind NAT and 1% loss, one of 592 took six. All arrived.
 
-**Cause.** Only a block credits, and a receipt goes to the next two leaders. The block after a failed view has other leaders, and lacks
-it. A lost claim waits four epochs for the next attempt.
+**Cause.** We had blamed the block after a failed view, whose leader gets no direct copy of a receipt. A trace showed that gossip reaches it in time. The late credit was that of
+lost claims and of crashed collectors, whose members waited four epochs for the next attempt.
 
-**Still open.** Sending receipts to the backup leaders too would shorten the tail, at twice their traffic, but not bound it: up to `f`
-leaders in a row can crash or omit operations, and voters cannot refuse a block for that without halting. No fixed bound holds under faults.
+**Fix.** Up to 16 nodes, a member claims at the next collectors after two epochs, unless a receipt that lists it is spreading. With three or four crashed leaders, eight of eight seeds keep five epochs (simulated).
+It sends no more claims than before. No fixed bound holds under all faults: up to `f` leaders in a row can omit operations, and voters cannot refuse a block for that without halting.
 
-**Test.** `test_credit_arrives_within_five_epochs_although_leaders_crash` in `tests/membership/test_simulated_credit.py`, an expected failure. It runs four seeds, because three of eight
-keep the bound by chance; the others take 6 to 11 epochs.
+**Tests.** `test_credit_arrives_within_five_epochs_although_leaders_crash` and `test_credit_arrives_within_five_epochs_although_both_collectors_crash` in `tests/membership/test_simulated_credit.py`.
 
 **Behind NAT.** A member behind a symmetric NAT whose group has no public collector waited eight epochs for two attempts that could not reach it. It now proves its tasks
 at once: of 528 credits, none took over five epochs, against 33 (simulated, 16 nodes, one seed). On three other seeds, 21 to 40 still did. Most of those that we read were tasks that

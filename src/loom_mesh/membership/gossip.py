@@ -149,7 +149,7 @@ class OperationGossip:
         self._offer_counts: Counter[int] = Counter()
         self._reordering_counts: Counter[bytes] = Counter()
         self._request_deadlines: dict[bytes, float] = {}
-        self._routine_bytes = self._surplus_request_count = 0
+        self._routine_bytes = self._request_count = self._surplus_request_count = 0
         self._finalization_time, self._previous_epoch_seconds = outbox.time(), 0.0
         self.has_failed_view = False  # In the open epoch. Full relays may then have dropped its operations.
         self.has_failed_block = False  # Likewise. Nodes may have lacked its operations, and cannot afford a repair.
@@ -171,7 +171,7 @@ class OperationGossip:
         if self._pending and not self._pending.operation_ids <= self._forwarded.keys():
             self._pending = None
         self._waiting.handle_finalization()
-        self._uploaded_bytes = self._routine_bytes = self._surplus_request_count = 0
+        self._uploaded_bytes = self._routine_bytes = self._request_count = self._surplus_request_count = 0
         self._request_deadlines = {key: time for key, time in self._request_deadlines.items() if time > now}
         self._priority_bytes.clear()
         self._forgers.clear()
@@ -519,7 +519,9 @@ class OperationGossip:
         if awaited := [key for key in offered if self._request_deadlines.get(key, now) > now]:
             self._offers[node_id] = dict.fromkeys(awaited)
             self._schedule_request(node_id, REQUEST_TIMEOUT_HOPS)
-        if ids := tuple(key for key in offered if key not in awaited)[:MAX_OPERATION_ID_COUNT]:
+        max_count = min(MAX_OPERATION_ID_COUNT, max(0, self._count_max_requests() - self._request_count))
+        if ids := tuple(key for key in offered if key not in awaited)[:max_count]:
+            self._request_count += len(ids)
             deadline = now + REQUEST_TIMEOUT_HOPS * self._local.timing.hop_seconds
             self._request_deadlines.update(dict.fromkeys(ids, deadline))
             on_refused = functools.partial(self._handle_refused_request, ids)
@@ -527,8 +529,14 @@ class OperationGossip:
                 [node_id], OperationRequest(ids), TrafficAccount.MEMBERSHIP, on_refused=on_refused
             )
 
+    def _count_max_requests(self) -> int:
+        """The replies of an epoch take about one body. The quotas cannot ensure that, since they count arrivals."""
+        share = CONGESTED_BODY_SHARE if self.is_congested() else 1
+        return int(share * self._local.plan.body_bytes / SHORT_OPERATION_BYTES)
+
     def _handle_refused_request(self, ids: Sequence[bytes], node_id: int) -> None:
         """`node_id` announces each operation once, so its offers stay until the next window."""
+        self._request_count -= len(ids)
         for key in ids:
             self._request_deadlines.pop(key, None)
         self._refused_offers.setdefault(node_id, {}).update(dict.fromkeys(ids))
