@@ -30,5 +30,5 @@ def is_slow_epoch(local: LocalState, seconds: float) -> bool:
     None does where long epochs are usual, since their churn needs every body. The estimate follows a lasting change.
     """
     timing, is_large = local.timing, is_large_mesh(local.state)
-    limit_seconds = SLOW_EPOCH_FACTOR * timing.min_epoch_seconds
-    return is_large and timing.is_measured and limit_seconds < min(seconds, get_long_epoch_seconds(local))
+    max_usual_seconds = min(seconds / SLOW_EPOCH_FACTOR, get_long_epoch_seconds(local))
+    return is_large and timing.is_measured and timing.min_epoch_seconds < max_usual_seconds
