@@ -21,6 +21,7 @@ from loom_mesh.network.interface import Peer, Priority, Transport
 from loom_mesh.overlay.chunk_server import MIN_QUEUE_BYTES, STATUS_BYTES, ChunkServer, estimate_wire_bytes
 from loom_mesh.overlay.effects import Outbox
 from loom_mesh.storage.archive import Archive
+from loom_mesh.sync.catch_up.daily_allowance import DailyAllowance
 from loom_mesh.sync.chunk_source import ChunkSource
 from loom_mesh.sync.downloads import MAX_SOURCE_COUNT
 from loom_mesh.sync.server_roles import has_many_servers
@@ -81,7 +82,9 @@ class SyncServer:
         self._downloads: dict[bytes, _Download] = {}
         self._urgent_bytes: Counter[bytes] = Counter()
         self._download_bytes: Counter[bytes] = Counter()
-        self._outbox = outbox
+        self._outbox, genesis = outbox, archive.rules.genesis
+        daily_bytes = genesis.config.mesh.daily_traffic_bytes
+        self._allowance = DailyAllowance(daily_bytes, genesis.plan, transport, outbox.time) if daily_bytes else None
         self._refusal_counts: Counter[bytes] = Counter()
         self._voter_bytes: Counter[bytes] = Counter()
         self._copy_counts: Counter[tuple[bytes, bytes | ChunkKey]] = Counter()  # By peer, and digest or key.
@@ -108,6 +111,8 @@ class SyncServer:
         self._epoch_bytes *= is_overdue
         self._state, layout = state, self._archive.layout
         self._update_min_quota()
+        if self._allowance:
+            self._allowance.update_balance()
         server_count = min(MAX_SOURCE_COUNT, len(state.registry))
         download_bytes = checkpoint_bytes + layout.segment_epochs * layout.epoch_bytes
         self._quota_bytes = QUOTA_DOWNLOAD_COUNT * download_bytes // server_count
@@ -330,7 +335,7 @@ class SyncServer:
         """In an overdue epoch, only voters are served, since failed views need the rest of the budget."""
         budget, size = self._transport.budget, self._chunks.estimate_size(key)
         is_voter = self._is_voter_request(peer, key) or self._may_complete_quorum(peer, key)
-        if size is None or (self._is_overdue() and not is_voter):
+        if size is None or (self._is_overdue() and not is_voter) or self._exceeds_daily_limit(peer, key):
             return None
         if self._serves_only_spare_bytes():
             if (self.is_busy and not is_voter) or size > self._count_spare_bytes(peer, key):
@@ -351,6 +356,13 @@ class SyncServer:
             if self._window_bytes >= plan.urgent_sync_bytes and not (is_voter or key.stream == Stream.ENTRY):
                 reserved_bytes = max(reserved_bytes, plan.repair_reserve_bytes)
         return size if size + reserved_bytes <= budget.get_available_bytes(TrafficAccount.SYNC) else None
+
+    def _exceeds_daily_limit(self, peer: bytes, key: ChunkKey) -> bool:
+        """Members and entries are exempt, and so is the rate at which a download still outruns the chain."""
+        if self._allowance is None or self._allowance.update_balance() >= 0 or key.stream == Stream.ENTRY:
+            return False
+        is_registered = self._state.find_node_id(peer) in self._state.registry
+        return not is_registered and self._epoch_bytes >= GUARANTEED_GROWTH_FACTOR * self._archive.layout.epoch_bytes
 
     def _serves_only_spare_bytes(self) -> bool:
         is_running = not (self._state.is_finished or self._transport.budget.is_extended())
