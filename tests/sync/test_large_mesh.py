@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.bitmaps import decode_mask, select_members
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.crypto.hashing import hash_bytes
@@ -160,6 +161,25 @@ def test_rounds_of_an_overdue_epoch_rarely_poll_other_nodes_than_neighbors(sent_
         receivers = {peer for item in sent_messages if isinstance(item.message, Poll) for peer in item.receivers}
         stranger_counts.append(len(receivers.difference(poller.neighbors)))
     assert not any(stranger_counts[:-1]) and stranger_counts[-1] > 0
+
+
+def test_node_with_few_neighbors_confirms_a_slow_epoch_in_one_round(sent_messages):
+    """Only the signers of the latest block have evidence, and it expires within two epochs."""
+    simulation = start_mesh(8, node_count=40)
+    core = simulation.hosts[0].process.core
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(9))
+    poller, certificate = core.services.poller, simulation.monitor.chain[9].entry.certificate
+    signers = select_members(decode_mask(certificate.aggregate.signers), core.tip.state.registry)
+    others = [core.local.get_peer(node) for node in core.tip.state.registry[1:] if node not in signers]
+    poller.neighbors, poller._was_partitioned, poller._observed_epoch = others, True, 0
+    poller._recency.discard_observations()
+    poller._confirmations.clear()
+    sent_messages.clear()
+    poller._handle_tick()
+    receivers = {peer for item in sent_messages if isinstance(item.message, Poll) for peer in item.receivers}
+    assert others and receivers.isdisjoint(others) and len(receivers) == max(poller._count_needed_peers()) + 1 > 8
+    core.apply_effects()
+    assert simulation.run_until(lambda: not poller._was_partitioned, 6 * core.local.timing.hop_seconds)
 
 
 def start_follower(monkeypatch):

@@ -1,7 +1,7 @@
 """Chooses the peers that a node polls and fetches from."""
 
 import random
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from typing import TypeVar
 
 from loom_mesh.chain.state import ChainState
@@ -43,6 +43,13 @@ class PeerSelector:
     def record_response(self, peer: Peer) -> None:
         """Remember a peer that answered a poll, or sent one."""
         insert_bounded(self._responsive, peer.transport_key, peer, MAX_RESPONSIVE_PEERS)
+
+    def sort_witnesses(
+        self, neighbors: list[Peer], others: list[Peer], is_signer: Callable[[Peer], bool]
+    ) -> list[Peer]:
+        """Signers come first, and among them the peers that have answered. Those need no handshake."""
+        peers = dict.fromkeys([*neighbors, *self._responsive.values(), *others])
+        return sorted(peers, key=lambda peer: (not is_signer(peer), peer.transport_key in self._unanswered_counts))
 
     def select_fallback_peers(self, state: ChainState, needed_count: int, confirmed_keys: Set[bytes]) -> list[Peer]:
         """If fewer than `needed_count` relays confirm polls, return the most responsive peer and other nodes."""

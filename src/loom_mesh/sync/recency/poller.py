@@ -67,6 +67,7 @@ class Poller:
         self._confirmations: dict[bytes, Observation] = {}
         self._unpolled_peers: list[Peer] = []  # The rest of the current round.
         self._commit_vote: tuple[Topic, float] | None = None
+        self._signers = b"", local.state  # Of the latest commit certificate, with the state that lists them.
         self._refused_base_epoch: int | None = None
         self._is_first_start = False
         self._get_log_epoch: Callable[[], int | None] = lambda: local.state.epoch + 1  # Until `start`.
@@ -151,6 +152,7 @@ class Poller:
 
     def record_commit_certificate(self, certificate: Certificate) -> None:
         """`certificate` finalizes the successor of the tip."""
+        self._signers = certificate.aggregate.signers, self._local.state
         is_signer = has_member(certificate.aggregate.signers, self._local.state.registry, self._local.node_id)
         if is_signer and self._commit_vote and self._commit_vote[0] == certificate.topic:
             self._recency.add_own_vote(Observation(certificate.topic.epoch, self._commit_vote[1]))
@@ -235,7 +237,8 @@ class Poller:
             self._count_confirmations()
             if not ledger.is_caught_up or self._needs_observation():
                 is_repeated = ledger.is_caught_up and ledger.state.epoch and self._round_count > 1
-                self._continue_round(PROBE_COUNT if self._has_confirmed(key) else int(not is_repeated))
+                probe_count = 0 if self._polls_signers() and not is_repeated else PROBE_COUNT
+                self._continue_round(probe_count if self._has_confirmed(key) else int(not is_repeated))
         if is_confirming and self._may_end_catch_up_unconfirmed():
             self._was_partitioned = bool(ledger.state.epoch)
             self._end_catch_up()
@@ -433,15 +436,27 @@ class Poller:
         is_slow = local.progress.is_epoch_slow and local.progress.count_idle_seconds() > local.timing.epoch_seconds
         return is_slow and has_many_servers(local.state) and (self._round_count + 1) % OVERDUE_ROUND_INTERVAL > 0
 
-    def _poll_peers(self, count: int) -> None:
+    def _polls_signers(self) -> bool:
+        """After a slow epoch, all nodes poll. Only the block's signers can confirm it, and few more need be asked."""
+        state, is_due = self._local.state, self._was_partitioned and self._needs_observation()
+        return is_due and state.epoch == self._signers[1].epoch + 1 and has_many_servers(state)
+
+    def _is_signer(self, peer: Peer) -> bool:
+        signers, state = self._signers
+        return has_member(signers, state.registry, state.find_node_id(peer.transport_key))
+
+    def _poll_peers(self, needed_count: int) -> None:
         """While most peers are unreachable, repeating whole rounds would use up the reply quota of the others."""
         confirmed = set(filter(self._has_confirmed, self._confirmations))
-        count = int(POLLS_PER_CONFIRMATION * max(1, count - len(confirmed)))
+        count = int(POLLS_PER_CONFIRMATION * max(1, needed_count - len(confirmed)))
+        first_count = needed_count - len(confirmed) + 1 if self._polls_signers() else 2 * CONFIRMATION_COUNT
         peers = self._peers.select_peers(self._ledger.state, self._ledger.is_caught_up, count + len(confirmed))
         if self._ledger.is_caught_up and self._local.state.epoch:
             neighbors = self._random.sample(self.neighbors, len(self.neighbors))
             if neighbors and self._spares_public_nodes():
                 peers = neighbors
+            elif self._polls_signers():
+                peers = self._peers.sort_witnesses(neighbors, peers, self._is_signer)
             elif self._round_count < NEIGHBOR_ROUND_COUNT and (count > 1 or has_many_servers(self._local.state)):
                 peers = neighbors + peers
             peers = list(dict.fromkeys(peers))
@@ -449,13 +464,13 @@ class Poller:
         self._track_ledger_progress()
         self._unconfirmed_round_count += 1
         if self._unconfirmed_round_count > SILENT_POLL_COUNT:
-            needed_count = max(1, *self._count_needed_peers())
-            for peer in self._peers.select_fallback_peers(self._ledger.state, needed_count, confirmed):
+            relay_count = max(1, *self._count_needed_peers())
+            for peer in self._peers.select_fallback_peers(self._ledger.state, relay_count, confirmed):
                 self.send_poll(peer)
         if confirmed and self._may_end_catch_up_unconfirmed():  # A sample would rarely include the few live peers.
             self.send_poll(Peer(self._random.choice(sorted(confirmed))))
         self._unpolled_peers = peers[:count]
-        self._continue_round(PROBE_COUNT if self._round_count else 2 * CONFIRMATION_COUNT)
+        self._continue_round(PROBE_COUNT if self._round_count else max(1, first_count))
         self._round_count += 1
         if not (peers and self._ledger.is_caught_up):
             self._count_confirmations()
