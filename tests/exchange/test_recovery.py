@@ -15,6 +15,7 @@ from loom_mesh.exchange.streams import get_output_stream
 from loom_mesh.network.chunks import Chunk, ChunkAction, ChunkLease, ChunkRequest
 from loom_mesh.network.messages import ResultVote
 from loom_mesh.node.assembler import BlockAssembler
+from loom_mesh.node.message_sender import MessageSender
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 from loom_mesh.testbed.simulator.timeline import convert_scenario
@@ -129,6 +130,23 @@ def test_leases_that_a_restart_loses_are_repeated_before_the_first_exchange(monk
     for host in simulation.hosts:
         simulation.restart_process(host, "intact")
     assert count_slices(simulation, range(16, 19)) == [2] * 3
+
+
+def test_vote_that_the_budget_has_refused_reaches_its_collector_later(monkeypatch):
+    """The retries have moved on to other collectors, and back off."""
+    simulation, send_copies = start_mesh(monkeypatch, lambda *_: False), MessageSender._send_copies
+    assert simulation.run_to_epoch(3)
+    monkeypatch.setattr(Exchange, "_check_activity", lambda _: None)
+    end_time = simulation.scheduler.now + 100
+
+    def refuse_votes(sender, effect):
+        is_refused = isinstance(effect.message, ResultVote) and effect.message.role >= MESH["group_count"]
+        return effect.receivers if is_refused and simulation.scheduler.now < end_time else send_copies(sender, effect)
+
+    monkeypatch.setattr(MessageSender, "_send_copies", refuse_votes)
+    simulation.advance_time(100)
+    events, count = simulation.monitor.records.events, len(simulation.monitor.records.events)
+    assert simulation.run_until(lambda: any(item.name == "attested" for item in events[count:]), 5)
 
 
 @pytest.mark.parametrize("restarted_count", [1, 16])

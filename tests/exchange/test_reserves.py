@@ -60,8 +60,20 @@ def test_reserves_take_over_from_members_that_sign_no_merge(simulation, monkeypa
             handle_message(exchange, sender, message)
 
     monkeypatch.setattr(Exchange, "handle_message", drop_merge_votes)
-    assert [count_slices(simulation, epoch) for epoch in (1, 4, 5, 6)] == [1, 2, 2, 2]
+    assert [count_slices(simulation, epoch) for epoch in (1, 4, 5, 6)] == [2, 2, 2, 2]
     assert simulation.monitor.chain[4].state.recent[-1].assignment.mergers == (0, 1)
+
+
+def test_reserves_join_the_first_merge_that_lacks_its_threshold(simulation):
+    """The chain records the crashed members as absent only several blocks later."""
+    usual, reserves = split_members(simulation)
+    assert simulation.run_to_epoch(4)
+    threshold = simulation.monitor.latest_state.assignments[0].era.threshold
+    for node in usual[threshold - 1 :]:
+        simulation.stop_process(simulation.hosts[node])
+    assert [count_slices(simulation, epoch) for epoch in range(5, 10)] == [2] * 5
+    events = simulation.monitor.records.events
+    assert sum(name == "reserve_joined" for _, host, name, _ in events if host == reserves[0]) <= 1
 
 
 def test_merger_that_has_caught_up_leases_the_inputs_of_one_epoch(simulation, monkeypatch):

@@ -97,6 +97,11 @@ class TrafficSchedule:
         earlier_nodes = itertools.takewhile(node_id.__ne__, self._order_mergers(group))
         return sum(not is_absent(node) for node in earlier_nodes) >= self._count_mergers(group)
 
+    def get_reserve_rank(self, node_id: int) -> int:
+        """Return the number of reserves that precede the node in its group."""
+        group = self._group_indices[node_id]
+        return max(0, self._order_mergers(group).index(node_id) - self._count_mergers(group))
+
     def count_upload_budget(self, node_id: int) -> float:
         """Return the bytes per epoch that the node's downloads and its likely role leave for parts."""
         plan = self._plan

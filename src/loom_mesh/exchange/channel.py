@@ -68,6 +68,7 @@ class Channel:
         self.latest_epoch_seconds = math.inf  # Infinite if that block lacks a delta, so that it measured no exchange.
         self.start_epoch = local.state.epoch  # Of this process.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
+        self.merging_end_epoch = 0  # Until this epoch, a late attestation has made this reserve merge.
         self._training_time = -math.inf  # Of the latest attestation of this node's group.
         self.task_samples: deque[float] = deque(maxlen=TASK_SAMPLE_COUNT)
         self.repair_bytes = 0
@@ -155,7 +156,7 @@ class Channel:
             self.node_id, lambda node: node in non_merging_nodes or self._is_absent(node)
         ):
             self._merging_era_epoch = era.start_epoch
-        return self._merging_era_epoch == era.start_epoch
+        return self._merging_era_epoch == era.start_epoch or assignment.epoch < self.merging_end_epoch
 
     def _is_absent(self, node_id: int) -> bool:
         state = self.local.state

@@ -25,6 +25,7 @@ MAX_PLAN_ERROR = 1.5  # Beyond this factor, the measured task duration replaces 
 MIN_GRACE_HOPS = 4  # Nodes finalize a block at different times.
 MAX_EARLY_MISSING_SHARE = 1 / 4
 MIN_EMPTY_WAIT_PACES = 3  # For links that are slower than planned.
+RESERVE_BATCH_SHARE = 0.3  # Of the threshold. So many reserves replace a fifth of the usual mergers.
 DEADLINE_GROWTH = 1.25  # Per empty block. The state has only `RECENT_EPOCH_COUNT` blocks, which bounds it.
 
 
@@ -141,6 +142,17 @@ class Deadlines:
         planned_time = channel.finalization_time + self._estimate_planned_seconds(lead)
         wait_seconds = USUAL_TRANSFER_SHARE * self.estimate_stage_seconds(outputs)
         return max(planned_time, max(evidence_time, self.release_time) + wait_seconds)
+
+    def compute_reserve_time(self, role: int, reserve_rank: int, departure_time: float) -> float:
+        """Return when a reserve joins the merge `role` unless it is attested. The sketches left at `departure_time`."""
+        channel, transfer_seconds = self._channel, self.estimate_transfer_seconds()
+        if not channel.is_in_window(self._assignment.epoch):
+            return math.inf
+        planned_seconds = self._estimate_planned_seconds(self._assignment.epoch - channel.local.state.epoch)
+        block_time = channel.finalization_time + max(planned_seconds, transfer_seconds / 2)  # Inputs may be deferred.
+        batch_index = reserve_rank // math.ceil(RESERVE_BATCH_SHARE * self._assignment.era.threshold)
+        transfer_count = self._topology.get_stage(role) - 1 / 2 + batch_index
+        return max(departure_time + transfer_seconds, block_time) + transfer_count * transfer_seconds
 
     def is_late_minority(self, outputs: range, missing: Collection[int]) -> bool:
         """Return whether tasks are sized, most `outputs` have arrived, and nothing shows that the others exist."""
