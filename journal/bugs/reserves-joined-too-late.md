@@ -14,6 +14,8 @@
 **Fix.** A reserve joins a merge whose attestation is overdue by half a transfer time, after one query for it, and if its window has room. Reserves join in batches of 30% of the threshold, one transfer time apart.
 They merge in all open epochs, and stay for the 16 epochs of their leases. A refused vote is sent again after four hops.
 
+Among 512 simulated nodes in eight groups, with 20% cut off for 120 s, every block had all slices (one run). Two to five reserves joined in some healthy epochs, and 47 in the first two of the partition.
+
 | Option | Why not |
 |---|---|
 | One recorded miss instead of three | The attendances came five blocks late |

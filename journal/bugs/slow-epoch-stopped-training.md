@@ -1,8 +1,8 @@
-# After a slow epoch, half of the nodes started no task
+# Each slow epoch left fewer nodes training
 
 **Found by** [the first run of 4,000 nodes under faults](../faults-among-4000.md).
 
-**Symptom.** From block 21 to 25, the nodes that started a task fell from 2,922 to 1,878. Twenty of 64 groups then missed their threshold. Polls took 5.5 kB of each window.
+**Symptom.** After the partition had removed its fifth, the nodes that started a task fell further, from 2,437 for block 22 to 1,878 for block 25. Twenty of 64 groups then missed their threshold. Polls took 5.5 kB of each window.
 
 **Cause** (read from the code, and counted among 240 simulated nodes). After 2.5 usual epochs without a block, a node needs twelve peers to confirm its base. Only the signers of the latest commit certificate can, about 70% of the registry,
 and their evidence expires within two usual epochs. A node that does not merge has about 14 neighbors. It polled them in random order for three rounds, 25 times in all, before it asked others.
