@@ -25,7 +25,7 @@ RATE, BULK_BYTES = 1955, 1000
 AGGREGATOR_SHARE, ORIGIN_COUNT, ORIGIN_SPREAD_SECONDS = 0.2, 3, 0.6
 CHURN_PER_EPOCH, ABSENCE_EPOCHS = 0.0011, 5
 TIMING = Timing(epoch_seconds=13, task_seconds=10, hop_seconds=0.6, uplink_bytes_per_second=RATE)
-PLAN = SimpleNamespace(body_bytes=3700, datagram_bytes=HomeLinkNetwork.datagram_bytes)
+PLAN = SimpleNamespace(body_bytes=3700, datagram_bytes=HomeLinkNetwork.datagram_bytes, is_reserve_short=lambda _: True)
 
 
 class Mesh:
@@ -62,7 +62,7 @@ class Mesh:
     def create_local_state(self, node):
         key, state = (
             SimpleNamespace(transport_secret=node.to_bytes(32)),
-            SimpleNamespace(epoch=self.epoch, assignments=()),
+            SimpleNamespace(epoch=self.epoch, assignments=(), registry=self.profiles),
         )
         return SimpleNamespace(node_id=node, timing=TIMING, plan=PLAN, key=key, state=state)
 

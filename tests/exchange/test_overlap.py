@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from loom_mesh.chain.exchange_plan import DATAGRAM_OVERHEAD_BYTES
-from loom_mesh.chain.planner import create_plan
+from loom_mesh.chain.planner import MIN_LARGE_MESH_NODE_COUNT, create_plan
 from loom_mesh.chain.records import list_merged_groups
 from loom_mesh.chain.thresholds import compute_quorum
 from loom_mesh.cli.cluster import read_scenario
@@ -112,7 +112,7 @@ def test_only_a_heavy_exchange_of_two_rounds_lacks_the_reserve_for_early_sketche
     scenario = read_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml", [SYNTHETIC_DATA])
     plan = create_plan(create_run_config(scenario), scenario.node_count)
     assert service.is_view_reserve_short(plan, plan.exchange, scenario.node_count) == is_short
-    assert not service.is_view_reserve_short(plan, plan.exchange, service.MIN_LARGE_MESH_NODE_COUNT - 1)
+    assert not service.is_view_reserve_short(plan, plan.exchange, MIN_LARGE_MESH_NODE_COUNT - 1)
 
 
 @pytest.mark.parametrize("is_reserve_short", [False, True])

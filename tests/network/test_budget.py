@@ -3,6 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from loom_mesh.chain.view_reserve import ViewReserve
 from loom_mesh.network.budget import OPENING_BYTES, TrafficAccount, TrafficBudget
 
 LIMIT_BYTES, CAP_BYTES = 100_000, 105_000
@@ -235,3 +236,22 @@ def test_public_node_closes_earlier_once_it_is_overdue(budget, counters):
     assert budget.find_closed_account() is TrafficAccount.RELAYING
     budget.is_overdue = True
     assert budget.find_closed_account() is TrafficAccount.DECISION
+
+
+@pytest.mark.parametrize("name", ["RELAYING", "MEMBERSHIP", "BLOCK_DATA", "SYNC", "EXCHANGE"])
+def test_bytes_that_other_nodes_can_carry_leave_the_whole_reserve_of_an_aggregator(budget, counters, name):
+    budget.set_view_reserve(30_000)
+    budget.node_reserve, budget.sync_guarantee_bytes = ViewReserve(12_000, 30_000), LIMIT_BYTES
+    counters.sent_bytes = 55_000
+    assert budget.get_available_bytes(TrafficAccount[name]) == 5000
+    counters.sent_bytes = 60_000
+    assert budget.find_closed_account() is TrafficAccount.BLOCK_DATA
+    assert budget.try_spend(TrafficAccount.CONSENSUS, 1000) and not budget.try_spend(TrafficAccount[name], 1)
+
+
+def test_aggregator_whose_overdue_vote_lacks_a_part_may_spend_its_reserve_on_it(budget, counters):
+    budget.set_view_reserve(30_000)
+    budget.node_reserve, budget.is_overdue, counters.sent_bytes = ViewReserve(12_000, 30_000), True, 85_000
+    budget.set_lacking_block_data(True)
+    assert budget.find_closed_account() > TrafficAccount.BLOCK_DATA
+    assert budget.get_available_bytes(TrafficAccount.BLOCK_DATA) == 5000

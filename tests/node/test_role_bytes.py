@@ -1,7 +1,6 @@
 import pytest
 
-from loom_mesh.chain.vote_tree import create_vote_tree, get_aggregators
-from loom_mesh.network.budget import TrafficAccount
+from loom_mesh.chain.vote_tree import get_aggregators
 from loom_mesh.node import role_bytes
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -28,18 +27,3 @@ def test_children_of_a_node_without_room_for_uploads_still_finalize(monkeypatch)
     monkeypatch.setattr(busiest.transport.budget, "count_max_upload_bytes", lambda: 1000)
     assert count_uploads(13)[busiest] < 5 * (1000 + plan.delta_part_bytes) < usual_bytes[busiest]
     assert simulation.list_lagging_hosts(12) == simulation.monitor.records.violations == []
-
-
-def test_only_the_aggregators_of_large_ranges_accept_votes_in_a_full_window(monkeypatch):
-    monkeypatch.setattr(role_bytes, "MIN_NODE_COUNT", 0)
-    simulation = Simulation(create_small_config(node_count=48))
-    simulation.advance_time(0.01)
-    accepting_nodes = set()
-    for host in simulation.hosts:
-        endpoint = host.process.endpoint
-        endpoint.sent_bytes += endpoint.budget.get_limit_bytes() - endpoint.budget.count_window_bytes()
-        if endpoint.budget.find_closed_account() > TrafficAccount.DECISION:
-            accepting_nodes.add(host.index)
-    state = simulation.monitor.latest_state
-    tree = create_vote_tree(state, state.registry, simulation.genesis.plan.uplink_bytes_per_second)
-    assert accepting_nodes == set(tree.root.aggregators) != set(tree.roles)

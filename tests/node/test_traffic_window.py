@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Peer
@@ -113,7 +114,7 @@ def test_full_window_of_a_restart_votes_a_round_before_it_aggregates_and_relays(
         node.window.start_window(node.budget.epoch + 1)
     node.counters.sent_bytes = LIMIT_BYTES
     node.advance_time(60, has_quorum=True, round_seconds=50)
-    assert node.budget.try_spend(TrafficAccount.CONSENSUS, 100)
+    assert node.budget.try_spend(TrafficAccount.FINALITY, 100)
     assert node.budget.try_spend(TrafficAccount.RELAYING, 100) != is_restarted
     assert (node.budget.find_closed_account() == TrafficAccount.DECISION) == is_restarted
     node.advance_time(48, has_quorum=True, round_seconds=50)
@@ -179,42 +180,58 @@ def test_member_that_forges_later_commit_certificates_does_not_keep_a_node_catch
     assert all(flags[epoch] for epoch in range(9, 12))
 
 
-def test_full_window_accepts_votes_again_long_before_its_renewal():
-    node = Node()
-    node.counters.sent_bytes = LIMIT_BYTES
-    for seconds, is_accepting in ((78, False), (12, True)):
-        node.advance_time(seconds, is_stalled=False)
-        node.window.limit_refusals()
-        assert (node.budget.find_closed_account() > TrafficAccount.CONSENSUS) == is_accepting
-    assert not node.budget.is_extended()
-
-
-def test_window_after_a_stall_refuses_no_vote_once_a_view_has_failed():
-    node = Node()
-    node.advance_time(120, is_stalled=False)
-    node.window.start_window(6)
-    node.counters.sent_bytes = LIMIT_BYTES
-    assert node.budget.find_closed_account() is TrafficAccount.DECISION
-    node.window.limit_refusals()
-    assert node.budget.find_closed_account() > TrafficAccount.CONSENSUS
-
-
-@pytest.mark.parametrize("has_commit", [True, False])
-def test_lock_of_a_later_view_whose_commit_is_overdue_ends_all_refusals(monkeypatch, has_commit):
+def start_large_mesh(monkeypatch, dropped_topics):
+    """Return ten nodes with the rules of a large mesh, and the core of one of them."""
     monkeypatch.setattr(network_upkeep, "MIN_NODE_COUNT", 10)
     simulation, accept_certificate = Simulation(create_small_config(node_count=10)), Consensus._accept_certificate
-    dropped_topics = {Topic(Kind.PREPARE, 6, 0), None if has_commit else Topic(Kind.COMMIT, 6, 1)}
 
     def drop_certificates(consensus, certificate, sender=None):
         if certificate.topic not in dropped_topics:
             accept_certificate(consensus, certificate, sender)
 
     monkeypatch.setattr(Consensus, "_accept_certificate", drop_certificates)
-    core = simulation.hosts[0].process.core
-    assert simulation.run_until(lambda: core.tip.state.epoch == 5 and core.consensus.instance.is_locked())
-    assert not core.transport.budget._accepts_all_votes()
-    simulation.advance_time((network_upkeep.MAX_COMMIT_PHASES + 1) * core.local.timing.estimate_phase_seconds(10))
-    assert core.transport.budget._accepts_all_votes() != has_commit
+    return simulation, simulation.hosts[0].process.core
+
+
+def run_to_view(simulation, core, view):
+    assert simulation.run_until(lambda: core.tip.state.epoch == 5 and core.consensus.instance.view >= view)
+
+
+def fill_window(core):
+    budget = core.transport.budget
+    core.transport.sent_bytes += budget.get_limit_bytes() - budget.count_window_bytes()
+    return budget
+
+
+@pytest.mark.parametrize("view", range(VIEWS_PER_ROUND + 1))
+def test_full_node_of_a_large_mesh_refuses_no_vote_but_relays_nothing(monkeypatch, view):
+    simulation, core = start_large_mesh(monkeypatch, {Topic(Kind.PREPARE, 6, index) for index in range(4)})
+    run_to_view(simulation, core, view)
+    budget = fill_window(core)
+    assert budget.find_closed_account() is TrafficAccount.RELAYING
+    assert budget.try_spend(TrafficAccount.DECISION, 1000) and not budget.try_spend(TrafficAccount.RELAYING, 100)
+
+
+@pytest.mark.parametrize("follows_stall", [False, True])
+def test_full_node_of_a_large_mesh_relays_after_the_default_block_or_after_a_stall(monkeypatch, follows_stall):
+    simulation, core = start_large_mesh(monkeypatch, {Topic(Kind.PREPARE, 6, index) for index in range(6)})
+    run_to_view(simulation, core, 0)
+    core.transport.budget.follows_stall = follows_stall
+    run_to_view(simulation, core, 1 if follows_stall else VIEWS_PER_ROUND + 1)
+    core._lifecycle._network.handle_tick(False, core.local.timing.epoch_seconds)
+    budget = fill_window(core)
+    assert budget.find_closed_account() > TrafficAccount.CONSENSUS and budget.try_spend(TrafficAccount.RELAYING, 1000)
+
+
+def test_reserve_of_a_large_mesh_shrinks_with_each_view_and_ends_with_a_lock(monkeypatch):
+    simulation, core = start_large_mesh(monkeypatch, {Topic(Kind.PREPARE, 6, index) for index in range(3)})
+    byte_counts = []
+    for view in range(VIEWS_PER_ROUND + 1):
+        run_to_view(simulation, core, view)
+        byte_counts.append(sum(core.transport.budget.node_reserve))
+    assert byte_counts[1] > byte_counts[2] > byte_counts[3] > 0 and byte_counts[0] > byte_counts[2]
+    assert simulation.run_until(lambda: core.tip.state.epoch == 6 and core.consensus.instance.is_locked())
+    assert sum(core.transport.budget.node_reserve) == 0
 
 
 def test_windows_after_a_stall_may_reopen_more_paths_until_one_ends_on_time():

@@ -9,6 +9,7 @@ import pytest
 
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.broadcast_trees import MAX_CORE_SIZE, BroadcastTrees, Stream
+from loom_mesh.chain.planner import MIN_LARGE_MESH_NODE_COUNT
 from loom_mesh.chain.reachability import OUTBOUND_ONLY, PUBLIC, PUNCHABLE, can_connect
 from loom_mesh.chain.records import Aggregate, Certificate, Kind, Profile, Topic
 from loom_mesh.chain.relay_tree import ROOT_COUNT
@@ -61,11 +62,17 @@ class BroadcastMesh:
             node_id,
             state=SimpleNamespace(
                 epoch=self.epoch,
+                registry=self.profiles,
                 assignments=self.assignments,
                 get_assignment=lambda _: SimpleNamespace(registry=self.profiles),
             ),
             key=key,
-            plan=SimpleNamespace(body_bytes=1200, datagram_bytes=1280, uplink_bytes_per_second=2000),
+            plan=SimpleNamespace(
+                body_bytes=1200,
+                datagram_bytes=1280,
+                uplink_bytes_per_second=2000,
+                is_reserve_short=lambda node_count: node_count >= MIN_LARGE_MESH_NODE_COUNT,
+            ),
         )
 
     def deliver_message(self, sender, receiver, message):

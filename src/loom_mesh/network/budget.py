@@ -2,7 +2,8 @@
 
 It counts, at IP level, what was sent and received, what is queued, and the largest reply to each open request. An
 account may spend only while `counter + exposure + its reserve <= limit`. The exposure is what the peers with credit can
-send before a revocation reaches them. The reserve is what the more urgent accounts need to end the epoch.
+send before a revocation reaches them. The reserve is what the more urgent accounts need to end the epoch: a share of
+the planner's, or in a large mesh this node's own `ViewReserve` if that is larger. There, no vote is ever refused.
 
 Credit cannot stop leased parts, first contacts, keepalives, datagrams for a previous process, or a flood. The schedule
 bounds the first, and the sender's `opening_share` the second. A full node keeps answering keepalives, since silence
@@ -17,6 +18,7 @@ from enum import Enum, IntEnum, auto
 from typing import NamedTuple, Protocol
 
 from loom_mesh.chain import byte_table
+from loom_mesh.chain.view_reserve import ViewReserve
 
 
 class TrafficAccount(IntEnum):
@@ -72,24 +74,26 @@ class _Limits(NamedTuple):
     upkeep_share: float = 0.0  # What each period of a long window adds to its level and to `max_share`.
     credit_exposure: _Exposure = _Exposure.ALL  # At the level at which peers lose their credit.
     spending_exposure: _Exposure = _Exposure.ALL  # At the level at which this node stops sending.
-    is_vital: bool = False  # It has no level while the node accepts all votes.
+    is_replaceable: bool = False  # Other nodes can carry these bytes, so it also leaves an aggregator's reserve.
 
 
 _NONE, _VOTERS = _Exposure.NONE, _Exposure.VOTERS
 _LIMITS = {
-    TrafficAccount.FINALITY: _Limits(0.0, 0.11, credit_exposure=_NONE, spending_exposure=_NONE, is_vital=True),
+    TrafficAccount.FINALITY: _Limits(0.0, 0.11, credit_exposure=_NONE, spending_exposure=_NONE),
     # The exposed votes arrive anyway, and their reports cost far less.
-    TrafficAccount.DECISION: _Limits(0.12, 0.11, credit_exposure=_VOTERS, spending_exposure=_NONE, is_vital=True),
-    TrafficAccount.RELAYING: _Limits(0.3, 0.11, credit_exposure=_VOTERS, spending_exposure=_VOTERS, is_vital=True),
-    TrafficAccount.CONSENSUS: _Limits(0.45, 0.065, is_vital=True),
+    TrafficAccount.DECISION: _Limits(0.12, 0.11, credit_exposure=_VOTERS, spending_exposure=_NONE),
+    TrafficAccount.RELAYING: _Limits(
+        0.3, 0.11, credit_exposure=_VOTERS, spending_exposure=_VOTERS, is_replaceable=True
+    ),
+    TrafficAccount.CONSENSUS: _Limits(0.45, 0.065),
     TrafficAccount.TRANSPORT: _Limits(0.45, 0.05, 0.25, 0.25, 0.03),
     TrafficAccount.POLLING: _Limits(0.55, 0.05, 0.15, 0.15, 0.015),
-    TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, byte_table.OPERATION_SHARE, 0.3),
+    TrafficAccount.MEMBERSHIP: _Limits(0.55, 0.03, byte_table.OPERATION_SHARE, 0.3, is_replaceable=True),
     TrafficAccount.RETRY: _Limits(0.55, 0.065),
     TrafficAccount.RESYNC: _Limits(0.55, 0.065),
-    TrafficAccount.BLOCK_DATA: _Limits(byte_table.DOWNLOAD_RESERVE_SHARE, 0.03),
-    TrafficAccount.SYNC: _Limits(byte_table.SERVING_RESERVE_SHARE, 0.0, 0.0),
-    TrafficAccount.EXCHANGE: _Limits(1.0, 0.0),
+    TrafficAccount.BLOCK_DATA: _Limits(byte_table.DOWNLOAD_RESERVE_SHARE, 0.03, is_replaceable=True),
+    TrafficAccount.SYNC: _Limits(byte_table.SERVING_RESERVE_SHARE, 0.0, 0.0, is_replaceable=True),
+    TrafficAccount.EXCHANGE: _Limits(1.0, 0.0, is_replaceable=True),
 }
 OPENING_BYTES = 700  # At both ends of a path and at its directory node.
 REOPENING_FACTOR = 3  # On the shares for openings. A partition closes the paths on which the next delta travels.
@@ -129,7 +133,8 @@ class TrafficBudget:
         self.lag_epoch_count = 0  # The window lasts until the node has caught up on these. Each funds RESYNC.
         self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
         self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
-        self._may_vote = self._is_needed = False  # See `allow_own_votes` and `accept_all_votes`.
+        self._lifted_count = 0  # Of the first accounts. See `lift_levels`.
+        self.node_reserve: ViewReserve | None = None  # In a large mesh, what its roles need up to the default block.
         self._lacks_block_data = False  # See `set_lacking_block_data`.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()
@@ -158,16 +163,10 @@ class TrafficBudget:
         if is_lacking and not was_lacking:
             self.on_allowance()
 
-    def allow_own_votes(self) -> None:
-        """This node's own votes outrank the cap for the rest of the window. It still aggregates and relays nothing."""
-        if not self._may_vote:
-            self._may_vote = True
-            self.on_allowance()
-
-    def accept_all_votes(self) -> None:
-        """The quorum seems to need this node, so its votes outrank the cap for the rest of the window."""
-        if not self._is_needed:
-            self._is_needed = True
+    def lift_levels(self, last_account: TrafficAccount) -> None:
+        """The quorum seems to need this node, so the accounts up to `last_account` outrank the cap in this window."""
+        if last_account > self._lifted_count:
+            self._lifted_count = last_account
             self.on_allowance()
 
     def is_extended(self) -> bool:
@@ -214,13 +213,8 @@ class TrafficBudget:
         free_bytes = self._count_free_bytes() - int(REVOCATION_SHARE * self._limit_bytes)
         if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE):
             return None
-        accepts_all_votes = self._accepts_all_votes()
-        return next(
-            account
-            for account, limits in _LIMITS.items()
-            if account is not TrafficAccount.FINALITY and not (limits.is_vital and accepts_all_votes)
-            if free_bytes <= self._get_reserve_bytes(account)
-        )
+        open_count = max(TrafficAccount.FINALITY, self._count_lifted_accounts())
+        return next(item for item in _LIMITS if item > open_count and free_bytes <= self._get_reserve_bytes(item))
 
     def get_available_bytes(self, account: TrafficAccount) -> int:
         byte_count = self._count_regular_bytes(account)
@@ -254,7 +248,7 @@ class TrafficBudget:
         """No credit stops a first contact. In an overdue epoch all nodes make some, so each sender limits its own."""
         if not self.is_overdue or self.lag_epoch_count or self.is_extended():
             return True
-        share = _LIMITS[account].opening_share * (REOPENING_FACTOR if self.follows_stall else 1)
+        share = self._get_limits(account).opening_share * (REOPENING_FACTOR if self.follows_stall else 1)
         return self._opening_bytes + OPENING_BYTES <= share * self._limit_bytes
 
     def record_opening(self) -> None:
@@ -298,15 +292,19 @@ class TrafficBudget:
             self._spent_bytes[account] += received_bytes - byte_count
             self._requested_bytes += received_bytes
 
+    def _get_limits(self, account: TrafficAccount) -> _Limits:
+        is_urgent = account is TrafficAccount.BLOCK_DATA and self._is_block_data_urgent()
+        return _LIMITS[TrafficAccount.RELAYING]._replace(is_replaceable=False) if is_urgent else _LIMITS[account]
+
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""
-        spent_bytes, limits = self._spent_bytes[account], _LIMITS[account]
-        is_own_vote = self._may_vote and account is not TrafficAccount.RELAYING
-        if limits.is_vital and (is_own_vote or self._accepts_all_votes()):
+        spent_bytes, limits = self._spent_bytes[account], self._get_limits(account)
+        if account <= TrafficAccount.CONSENSUS and account <= self._count_lifted_accounts():
             return self._window_limit_bytes - spent_bytes
-        if self._is_block_data_urgent() and account is TrafficAccount.BLOCK_DATA:
-            limits = _LIMITS[TrafficAccount.RELAYING]
-        free_bytes = self._count_free_bytes() - self._count_level_bytes(limits.reserve_share, limits.spending_exposure)
+        # The common reserve would keep room for views that have failed already.
+        share = 0 if account is TrafficAccount.RELAYING and self.node_reserve else limits.reserve_share
+        free_bytes = self._count_free_bytes()
+        free_bytes -= self._count_level_bytes(share, limits.spending_exposure, limits.is_replaceable)
         if account is TrafficAccount.RESYNC:
             return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
         return min(free_bytes, self._count_max_bytes(account) - spent_bytes)
@@ -327,10 +325,13 @@ class TrafficBudget:
         """Return the free bytes at the level of the credit for `account`."""
         if self._is_block_data_urgent() and account <= TrafficAccount.BLOCK_DATA:
             account = min(account, TrafficAccount.RELAYING)  # Credit covers all more urgent accounts.
-        return self._count_level_bytes(_LIMITS[account].reserve_share, _LIMITS[account].credit_exposure)
+        limits = _LIMITS[account]
+        return self._count_level_bytes(
+            limits.reserve_share, limits.credit_exposure, account >= TrafficAccount.BLOCK_DATA
+        )
 
-    def _count_level_bytes(self, share: float, exposure: _Exposure) -> int:
-        """Return the free bytes at a level that leaves `share` of the reserve, and room for `exposure`."""
+    def _count_level_bytes(self, share: float, exposure: _Exposure, is_replaceable: bool) -> int:
+        """Return the free bytes at a level that leaves `share` of the common reserve, and room for `exposure`."""
         if exposure is _Exposure.NONE:
             return int(share * self._view_reserve_bytes)
         exposure_bytes = self.voter_exposure_bytes
@@ -340,6 +341,9 @@ class TrafficBudget:
         byte_count = _LIMITS[TrafficAccount.DECISION].reserve_share * self._view_reserve_bytes
         if not self._exceeds_cap(self._window_limit_bytes):
             byte_count += min(exposure_bytes, MAX_EXPOSURE_SHARE * self._limit_bytes)
+            if reserve := self.node_reserve:
+                reserve_bytes = reserve.voter_bytes + is_replaceable * reserve.aggregator_bytes
+                byte_count = max(byte_count, reserve_bytes - SPENT_SLACK_SHARE * self._limit_bytes)
         return int(max(share * self._view_reserve_bytes, byte_count))
 
     def _count_upload_bytes(self, reserve_share: float) -> int:
@@ -372,9 +376,9 @@ class TrafficBudget:
     def _is_block_data_urgent(self) -> bool:
         return self._lacks_block_data and self.is_overdue
 
-    def _accepts_all_votes(self) -> bool:
+    def _count_lifted_accounts(self) -> int:
         """A window that has exceeded the cap gains nothing by refusing votes, and a flood must not block them."""
-        return self._is_needed or self._exceeds_cap(self._limit_bytes)
+        return TrafficAccount.CONSENSUS if self._exceeds_cap(self._limit_bytes) else self._lifted_count
 
     def _exceeds_cap(self, limit_bytes: int) -> bool:
         return self._count_sent_bytes() + self._count_inbound_bytes() > limit_bytes + SLACK_SHARE * self._limit_bytes

@@ -1,15 +1,18 @@
 """Sums the byte table for this node's roles in the next epoch. Its uploads of parts get what they leave."""
 
+from collections.abc import Sequence
+
 from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
 from loom_mesh.chain.byte_table import DIRECTORY_BYTES, VOTE_BYTES, ByteTable, Role
 from loom_mesh.chain.exchange_plan import MERGES_PER_WINDOW
+from loom_mesh.chain.planner import MIN_LARGE_MESH_NODE_COUNT
 from loom_mesh.chain.records import Kind, Topic
+from loom_mesh.chain.view_reserve import NodeLoad, ViewReserve, sum_view_reserve
 from loom_mesh.chain.vote_tree import create_vote_tree
 from loom_mesh.exchange.epoch_exchange import EpochExchange
-from loom_mesh.exchange.peers import select_indispensable_nodes
 from loom_mesh.overlay.local_state import LocalState
 
-MIN_NODE_COUNT = 128  # In a smaller mesh, the children of a busy node may find no other parent.
+MIN_NODE_COUNT = MIN_LARGE_MESH_NODE_COUNT  # In a smaller mesh, the children of a busy node may find no other parent.
 _VOTE_KINDS = Kind.HEARTBEAT, Kind.PREPARE, Kind.COMMIT
 
 
@@ -32,12 +35,16 @@ def count_role_bytes(local: LocalState, exchange: EpochExchange | None) -> int |
     return byte_count + int(MERGES_PER_WINDOW * exchange.schedule.count_traffic(node_id).inbound_bytes)
 
 
-def is_indispensable(local: LocalState) -> bool:
-    """Return whether a quorum needs a large range that this node aggregates. Its few aggregators fill together."""
-    state, rate = local.state, local.plan.uplink_bytes_per_second
-    if local.node_id is None or len(state.registry) < MIN_NODE_COUNT:
-        return False
-    return local.node_id in select_indispensable_nodes(create_vote_tree(state, state.registry, rate))
+def sum_node_reserve(local: LocalState, topics: Sequence[Topic], path_count: int) -> ViewReserve:
+    """While many nodes are absent, the merges and the delta need the aggregators' bytes too."""
+    state, node_id, rate = local.state, local.node_id, local.plan.uplink_bytes_per_second
+    if node_id is None:
+        return ViewReserve()
+    roots = create_broadcast_trees(state, rate).trees[Stream.CONSENSUS].roots
+    load = NodeLoad(node_id, path_count, bool(state.profiles.is_public[node_id]), node_id in roots)
+    tree = create_vote_tree(state, state.registry, rate)
+    reserve = sum_view_reserve(tree, load, local.plan.body_bytes, topics)
+    return ViewReserve(reserve.voter_bytes) if tree.is_degraded else reserve
 
 
 def _count_collected_roles(exchange: EpochExchange, node_id: int) -> int:

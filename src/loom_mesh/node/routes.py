@@ -1,5 +1,6 @@
 """The routing table: for each message, the account of its credit, and its receivers with their sender classes."""
 
+from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.exchange.streams import is_output_stream
 from loom_mesh.network.budget import TrafficAccount
@@ -102,6 +103,13 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
         return TrafficAccount.BLOCK_DATA if is_request or is_part else None
 
+    def get_result_account(vote: ResultVote) -> TrafficAccount | None:
+        """A whole slice of the next blocks waits for the votes of a merge, and their collectors fill first."""
+        state = services.local.state
+        if vote.role >= state.assignments[0].era.group_count and vote.epoch <= state.epoch + DELTAS_PER_WINDOW:
+            return TrafficAccount.RELAYING
+        return TrafficAccount.RETRY if vote.is_retry else None
+
     def handle_sync_message(peer: Peer, message: ChunkMessage) -> None:
         sync.handle_message(peer.transport_key, message, services.tickets.is_admitted(peer.transport_key))
 
@@ -116,7 +124,7 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
 
     sync, exchange = services.sync, create_receiver(senders.match_account, handle_exchange_message)
     merge_auditor = create_receiver(senders.match_account, services.merge_auditor.handle_message)
-    router.add_route(ResultVote, lambda vote: TrafficAccount.RETRY if vote.is_retry else None, exchange)
+    router.add_route(ResultVote, get_result_account, exchange)
     router.add_route(ChunkMessage, _get_transfer_account, merge_auditor, condition=_is_merge_input)
     router.add_route(ChunkMessage, get_exchange_account, exchange, condition=_is_exchange_chunk)
     router.add_route(ChunkMessage, _get_transfer_account, create_receiver(senders.match_any, handle_sync_message))

@@ -39,11 +39,6 @@ class TrafficWindow:
         """Each window starts on time, even if the tip has not advanced yet."""
         self._budget.is_overdue = self._progress.is_epoch_slow
 
-    def limit_refusals(self) -> None:
-        """Call regularly after a failed view. Refused votes lengthen the epoch, and so cost more than they save."""
-        if self._is_stalled() or self._budget.follows_stall:
-            self._budget.accept_all_votes()
-
     def _is_stalled(self) -> bool:
         max_seconds = self._progress.timing.epoch_seconds + STALL_PERIODS * self._period_seconds
         return self._clock.time() > self._start_time + max_seconds
@@ -83,6 +78,6 @@ class TrafficWindow:
             self._wait_time = now if is_paused else math.inf
             budget.renew_window()
         elif now >= aggregation_time:
-            budget.accept_all_votes()
+            budget.lift_levels(TrafficAccount.CONSENSUS)
         elif now >= voting_time:
-            budget.allow_own_votes()
+            budget.lift_levels(TrafficAccount.FINALITY)

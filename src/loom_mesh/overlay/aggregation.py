@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
 from loom_mesh.chain.records import Aggregate, Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
-from loom_mesh.chain.vote_tree import SET_COUNT, VoteRange
+from loom_mesh.chain.vote_tree import MAX_CELL_SIZE, SET_COUNT, VoteRange
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
 from loom_mesh.network.messages import Acknowledgement, Contribution
@@ -25,6 +25,7 @@ from loom_mesh.overlay.contribution_sender import ContributionSender
 from loom_mesh.overlay.effects import IgnoreSender, Outbox
 from loom_mesh.overlay.local_state import LocalState
 from loom_mesh.overlay.report_schedule import (
+    MIN_VOTE_GAIN,
     HeartbeatReportSchedule,
     RangeProgress,
     ReportSchedule,
@@ -278,7 +279,12 @@ class Aggregation:
         quorum_share = min(1, self._threshold / max(1, self._vote_tree.root.expected_count))
         milestones = list_milestones(vote_range.expected_count, quorum_share, vote_range.count_milestones(topic.index))
         turn = position % copy_count
-        return VoteReportSchedule(milestones, turn, copy_count, self._overdue_seconds, self._spread_seconds)
+        # Where a quorum needs most votes, the retries of a large range deliver the rest.
+        is_sparing = len(vote_range.voters) > MAX_CELL_SIZE if self._vote_tree.is_degraded else topic.index > 0
+        min_gain = (
+            (is_sparing and turn > 0 and topic.index <= VIEWS_PER_ROUND) * MIN_VOTE_GAIN * vote_range.expected_count
+        )
+        return VoteReportSchedule(milestones, turn, copy_count, self._overdue_seconds, self._spread_seconds, min_gain)
 
     def _select_pool(self, vote_range: VoteRange) -> tuple[bytes, _Pool]:
         return max(self._pools[vote_range].items(), key=lambda item: item[1].signer_count)

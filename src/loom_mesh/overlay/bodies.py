@@ -38,6 +38,7 @@ MAX_REPLY_COUNT = 2  # Of one operation to one peer.
 STRANGER_COPY_COUNT = 3  # Of one body, for all peers together that have no edge to this node.
 WITHHOLDING_TIMEOUT_HOPS = 12
 MAX_INLINE_HOPS = 0.5  # The planned upload time that the operations in an outline may add to each of its copies.
+MAX_DEFERRED_ATTENDANCE_EPOCHS = 8
 DECLARATION_BYTES = 32  # Of a leader's own declarations, which no other node holds.
 
 
@@ -68,6 +69,16 @@ def compute_max_inline_bytes(local: LocalState, epoch: int) -> int:
     """Return the limit on the whole operations in an outline for `epoch`, which `local.state` must assign."""
     node_count = len(local.state.get_assignment(epoch).registry)
     return min(local.plan.body_bytes, compute_inline_bytes(local.plan, node_count, True) + DECLARATION_BYTES)
+
+
+def may_inline_late(local: LocalState) -> bool:
+    """Return whether the outlines of views 1 and 2 may contain operations. The relays of a large mesh lack the room.
+
+    Its urgent operations wait for the next block, unless evictions are due.
+    """
+    state = local.state
+    is_urgent = state.has_many_absent_nodes or state.epoch > state.attendance_epoch + MAX_DEFERRED_ATTENDANCE_EPOCHS
+    return is_urgent or not local.plan.is_reserve_short(len(state.registry))
 
 
 def count_inline_bytes(outline: Outline) -> int:
@@ -127,6 +138,8 @@ class BodyTransfer:
             if (item.epoch, item.view) == (epoch, view) and item.body is not None:
                 return item.body
         body, known = select_body(epoch), set(self.list_spread_operations())
+        if view and not may_inline_late(self._local):
+            body = tuple(filter(known.__contains__, body))
         digest, free_bytes = hash_body(body), compute_max_inline_bytes(self._local, epoch)
         outline: Outline = ()
         for operation in body:

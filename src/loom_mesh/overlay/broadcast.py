@@ -19,6 +19,7 @@ import msgspec
 from loom_mesh.chain.beacon import shuffle_nodes
 from loom_mesh.chain.broadcast_trees import MIN_HEAVY_CHILD_COUNT, BroadcastTrees, Stream
 from loom_mesh.chain.records import Certificate, Kind, Topic, hash_block
+from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.crypto.hashing import hash_values
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
@@ -154,6 +155,9 @@ class Broadcast:
         self._sources.handle_finalization(local, trees, early_sources[:1])
         roots = self._list_connectable_roots() if epoch < self._origin_epoch + ORIGIN_EPOCH_COUNT else []
         self._outbox.emit(DeclarePeers("broadcast", [*self._sources.list_needed_peers(), *roots, *self._shortcuts]))
+        for announcement, held in self._messages.items():
+            if held.uninformed_nodes and announcement.topic.epoch > epoch:  # The previous window had no room for it.
+                self._announce_again(announcement)
 
     def renew_subscription(self, attempt: int) -> None:
         self._sources.renew_subscription(attempt)
@@ -186,11 +190,13 @@ class Broadcast:
             for item, missing in self._missing.items()
             if self._timers.is_scheduled(item) or not self._is_superseded(item)
         }
-        # Only the receivers of a descending copy have other sources, and no node can replace the origin.
-        account = TrafficAccount.DECISION if upward else TrafficAccount.RELAYING
-        account = TrafficAccount.FINALITY if sender is None else account
+        # No node can replace the origin. In a small mesh, a climbing copy has few other paths too.
         on_refused = functools.partial(self._handle_refusal, announcement)
-        self._outbox.send_message(receivers, message, account, Priority.BROADCAST, on_refused=on_refused)
+        upward_account = TrafficAccount.RELAYING if self._is_reserve_short() else TrafficAccount.DECISION
+        upward_account = TrafficAccount.FINALITY if sender is None else upward_account
+        for node in receivers:
+            account = upward_account if node in upward else TrafficAccount.RELAYING
+            self._outbox.send_message([node], message, account, Priority.BROADCAST, on_refused=on_refused)
         if not isinstance(message, Certificate):
             topic, digest = announcement.topic, _get_body_digest(message)
             self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
@@ -222,8 +228,11 @@ class Broadcast:
             if self._local.node_id in neighbors.roots:  # An origin sends to all roots.
                 return list(neighbors.parents) if is_climbing and not is_certificate else []
             shortcuts = () if is_climbing or sender in self.sources else self._shortcuts
-            return [] if sender in neighbors.parents else list(shortcuts or neighbors.parents)
-        is_direct = view >= DIRECT_VIEW or not self._sources.has_proven_source
+            # A parent that had no room to push a certificate would get it back from each child.
+            parents = () if self._is_offered(message) else neighbors.parents
+            return [] if sender in neighbors.parents else list(shortcuts or parents)
+        direct_view = VIEWS_PER_ROUND + 1 if self._is_offered(message) else DIRECT_VIEW
+        is_direct = view >= direct_view or not self._sources.has_proven_source
         roots = self._list_connectable_roots() if is_certificate or is_direct else []
         core = self._trees.public_nodes[: len(self._trees.core) * (1 if view < WIDE_CORE_VIEW else 2)]
         return [
@@ -232,6 +241,13 @@ class Broadcast:
             *shuffle_nodes(roots, self._local.node_id),
             *shuffle_nodes(core if is_direct or (is_certificate and not roots) else [], self._local.node_id),
         ]
+
+    def _is_offered(self, message: BroadcastMessage) -> bool:
+        """Return whether `message` is a certificate of a mesh whose windows lack the room for duplicates."""
+        return isinstance(message, Certificate) and self._is_reserve_short()
+
+    def _is_reserve_short(self) -> bool:
+        return self._local.plan.is_reserve_short(len(self._local.state.registry))
 
     def record_delivery(self, sender: int, message: BroadcastMessage) -> None:
         """`message` is not verified yet, and may be too early or too late for that."""
@@ -265,16 +281,21 @@ class Broadcast:
                 self._handle_subscription(sender, message)
 
     def offer_message(self, node_id: int, message: BroadcastMessage, on_refused: Callable[[int], None]) -> None:
-        """`node_id` lacks the published `message`, and may request it once. The caller limits the rate of offers."""
-        if held := self._messages.get(announcement := create_announcement(message)):
+        """`node_id` lacks `message`, and may request it once. The caller limits the rate of offers.
+
+        A commit certificate is sent at once, since it ends the receiver's window.
+        """
+        held = self._messages.get(announcement := create_announcement(message))
+        is_offered = held and self._is_offered(message) and announcement.topic.kind != Kind.COMMIT
+        if isinstance(message, Certificate) and not is_offered:
+            self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS, on_refused=on_refused)
+        elif held:
             held.offered_nodes.add(node_id)
             self._outbox.send_message([node_id], announcement, TrafficAccount.CONSENSUS, on_refused=on_refused)
 
     def handle_offer(self, sender: int, announcement: Announcement) -> None:
         """This node has asked `sender` for what it lacks, so `sender` need not be a neighbor."""
         is_neighbor = self._is_neighbor(sender)
-        if not (is_neighbor or announcement.topic.kind == Kind.PROPOSE):
-            return
         if announcement.topic.epoch == self._local.state.epoch + 1:  # A delivery that is not held was dropped.
             for delivery in [delivery for delivery in self._deliveries if delivery[0] == announcement]:
                 self._deliveries.remove(delivery)

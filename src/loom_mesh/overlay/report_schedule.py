@@ -17,6 +17,7 @@ MILESTONE_EXPONENT = 0.6  # The first report adds the most signers, so it is ear
 DEBOUNCE_BACKOFF = Backoff()
 # In overdue times. After the last milestone, the certificate usually arrives before the timer expires.
 DEBOUNCE_DELAY, SURPLUS_DEBOUNCE_DELAY, MAX_DEBOUNCE_DELAY = 1 / 3, 3 / 4, 3
+MIN_VOTE_GAIN = 0.15  # Of a range. After view 0, only one aggregator of the set reports fewer late votes.
 HEARTBEAT_HOPS_PER_LEVEL = 4
 HEARTBEAT_DEBOUNCE_HOPS = 2  # For the other aggregators of a child, which may hold more.
 MIN_HEARTBEAT_GAIN = 0.1  # Of a range. Only one aggregator of the set reports fewer late heartbeats.
@@ -40,9 +41,19 @@ class VoteReportSchedule:
     """Minimizes the time until the root holds a quorum."""
 
     def __init__(
-        self, milestones: Sequence[int], turn: int, copy_count: int, overdue_seconds: float, spread_seconds: float
+        self,
+        milestones: Sequence[int],
+        turn: int,
+        copy_count: int,
+        overdue_seconds: float,
+        spread_seconds: float,
+        min_gain: float = 0,
     ) -> None:
-        """This node has `turn` among the `copy_count` aggregators of its set."""
+        """This node has `turn` among the `copy_count` aggregators of its set.
+
+        Between milestones, it reports again only for more than `min_gain` further signers.
+        """
+        self._min_gain = min_gain
         self._turn, self._min_count, self._milestones = turn, milestones[0], milestones[turn::copy_count]
         self._overdue_seconds, self._spread_seconds = overdue_seconds, spread_seconds
         self._debounced_count = self.reported_signer_count = 0
@@ -51,6 +62,8 @@ class VoteReportSchedule:
         signer_count = progress.signer_count
         if self._has_reached_milestone(signer_count):
             return 0
+        if self.reported_signer_count and signer_count <= self.reported_signer_count + self._min_gain:
+            return math.inf
         factor = SURPLUS_DEBOUNCE_DELAY if signer_count > self._milestones[-1] else DEBOUNCE_DELAY
         first_seconds = factor * self._overdue_seconds * (1 + self._turn)
         max_seconds = MAX_DEBOUNCE_DELAY * self._overdue_seconds

@@ -70,7 +70,9 @@ class RouteSelector:
         has_missed &= tree.topic.kind == Kind.HEARTBEAT or not vote_tree.is_dispensable(parent)
         is_late_root = parent is vote_tree.root and self._is_late()
         is_exposed = vote_tree.has_few_candidates and parent.level > 1
-        return has_missed or is_late_root or vote_tree.is_degraded or is_exposed
+        # An upper standby would carry the reports of both sets through all failed views.
+        is_funded = not (tree.topic.index and vote_tree.root.level > 2 and parent.level > 1)
+        return has_missed or (is_funded and (is_late_root or vote_tree.is_degraded)) or is_exposed
 
     def _select_suspects(self, nodes: Sequence[int], view: int) -> set[int]:
         return {node for node in nodes if not self.is_recent_signer(node, view)}
