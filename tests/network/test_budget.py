@@ -242,7 +242,7 @@ def test_public_node_closes_earlier_once_it_is_overdue(budget, counters):
 def test_bytes_that_other_nodes_can_carry_leave_the_whole_reserve_of_an_aggregator(budget, counters, name):
     budget.set_view_reserve(30_000)
     budget.node_reserve, budget.sync_guarantee_bytes = ViewReserve(12_000, 30_000), LIMIT_BYTES
-    counters.sent_bytes = 55_000
+    counters.sent_bytes, budget.is_overdue = 55_000, True
     assert budget.get_available_bytes(TrafficAccount[name]) == 5000
     counters.sent_bytes = 60_000
     assert budget.find_closed_account() is TrafficAccount.BLOCK_DATA

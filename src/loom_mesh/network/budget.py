@@ -303,8 +303,9 @@ class TrafficBudget:
             return self._window_limit_bytes - spent_bytes
         # The common reserve would keep room for views that have failed already.
         share = 0 if account is TrafficAccount.RELAYING and self.node_reserve else limits.reserve_share
-        free_bytes = self._count_free_bytes()
-        free_bytes -= self._count_level_bytes(share, limits.spending_exposure, limits.is_replaceable)
+        # The copies of a timely lock leave just before it ends the reserve.
+        is_replaceable = limits.is_replaceable and (self.is_overdue or account is not TrafficAccount.RELAYING)
+        free_bytes = self._count_free_bytes() - self._count_level_bytes(share, limits.spending_exposure, is_replaceable)
         if account is TrafficAccount.RESYNC:
             return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
         return min(free_bytes, self._count_max_bytes(account) - spent_bytes)

@@ -348,7 +348,7 @@ class Aggregation:
     def _iterate_retry_delays(self, parent: VoteRange) -> Iterator[float]:
         seconds = self._overdue_seconds
         factor = LOWER_RETRY_DELAY if parent.parent else TOP_RETRY_DELAY if parent.children else FLAT_RETRY_DELAY
-        if self._topic.index < VIEWS_PER_ROUND and self._vote_tree.is_dispensable(parent):
+        if self._topic.index <= VIEWS_PER_ROUND and self._vote_tree.is_dispensable(parent):
             factor = DISPENSABLE_RETRY_DELAY
         yield self._spread_seconds + factor * seconds
         max_seconds = self._local.timing.epoch_seconds

@@ -34,13 +34,14 @@ class Route(NamedTuple):
     copy_count: int  # The first ones get each contribution at once.
     max_failover_count: int = 0  # Failover adds no later candidate. It is 0 for relays, which only escalate.
     suspects: Set[int] = frozenset()  # Candidates that have signed no recent certificate.
+    responsive_count: int = MIN_ACKNOWLEDGEMENT_COUNT  # Failover ends once this many receivers answer.
 
 
 def extend_route(route: Route, silent_nodes: Set[int]) -> Route:
-    """Add candidates until `MIN_ACKNOWLEDGEMENT_COUNT` receivers are neither silent nor suspects."""
+    """Add candidates until `route.responsive_count` receivers are neither silent nor suspects."""
     count, max_count = route.copy_count, min(route.max_failover_count, len(route.candidates))
     excluded = silent_nodes | route.suspects
-    while count < max_count and len(set(route.candidates[:count]) - excluded) < MIN_ACKNOWLEDGEMENT_COUNT:
+    while count < max_count and len(set(route.candidates[:count]) - excluded) < route.responsive_count:
         count += 1
     return route._replace(copy_count=count)
 

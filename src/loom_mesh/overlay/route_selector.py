@@ -54,8 +54,10 @@ class RouteSelector:
             return Route(nodes, len(nodes))
         view = tree.topic.index
         # Each drawn relay would get a new path from every child of the range.
-        drawn_count = 0 if view < VIEWS_PER_ROUND and tree.vote_tree.is_dispensable(parent) else DRAWN_COPY_COUNT
-        route = Route(candidates, copy_count, fixed_count + drawn_count)
+        is_dispensable = view <= VIEWS_PER_ROUND and tree.vote_tree.is_dispensable(parent)
+        route = Route(candidates, copy_count, fixed_count + (0 if is_dispensable else DRAWN_COPY_COUNT))
+        if is_dispensable and view:  # A standby has reserved only the topics of its own set.
+            route = route._replace(responsive_count=1)
         is_cut_off = view >= VIEWS_PER_ROUND and self.silent_nodes.issuperset(candidates[: parent.copy_count])
         if self._signers and (self._is_late() or tree.vote_tree.is_degraded or is_cut_off):
             suspects = self._select_suspects(candidates, view)  # Certificates then hold most of the nodes that vote.
