@@ -248,7 +248,8 @@ class TrafficBudget:
         """No credit stops a first contact. In an overdue epoch all nodes make some, so each sender limits its own."""
         if not self.is_overdue or self.lag_epoch_count or self.is_extended():
             return True
-        share = self._get_limits(account).opening_share * (REOPENING_FACTOR if self.follows_stall else 1)
+        limits = self._get_limits(account) if self.node_reserve else _LIMITS[account]
+        share = limits.opening_share * (REOPENING_FACTOR if self.follows_stall else 1)
         return self._opening_bytes + OPENING_BYTES <= share * self._limit_bytes
 
     def record_opening(self) -> None:

@@ -53,16 +53,14 @@ def get_charged_account(
 ) -> TrafficAccount:
     """Return the sender's account. For a message of consensus it follows from `credit_account`.
 
-    A full node still sends its own votes and its status. A copy of the broadcast that ends an epoch takes a
-    `stated_account` that is more urgent than CONSENSUS. Its replies and announcements have other sources.
+    A full node still sends its own vote and its status. A copy of the broadcast that ends an epoch takes a
+    `stated_account` that is more urgent than CONSENSUS, and so does its announcement.
     """
     match message:
-        case Contribution(level=0, topic=topic) if topic.kind != Kind.HEARTBEAT:
-            return TrafficAccount.FINALITY if credit_account < TrafficAccount.RETRY else credit_account
-        case ViewStatus():
-            return TrafficAccount.FINALITY
-        case Proposal() | BlockTemplate() | Certificate() | Announcement() if credit_account <= TrafficAccount.DECISION:
-            if stated_account < TrafficAccount.CONSENSUS:
-                return stated_account
-            return TrafficAccount.DECISION if credit_account is TrafficAccount.FINALITY else TrafficAccount.RELAYING
+        case Contribution(level=0, needs_acknowledgement=False) | ViewStatus():
+            return TrafficAccount.FINALITY if credit_account is TrafficAccount.DECISION else credit_account
+        case Proposal() | BlockTemplate() | Certificate() if credit_account <= TrafficAccount.DECISION:
+            return stated_account if stated_account < TrafficAccount.CONSENSUS else TrafficAccount.DECISION
+        case Announcement() if stated_account < TrafficAccount.CONSENSUS:
+            return max(credit_account, stated_account)
     return credit_account if isinstance(message, ConsensusMessage) else stated_account

@@ -106,7 +106,8 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
     def get_result_account(vote: ResultVote) -> TrafficAccount | None:
         """A whole slice of the next blocks waits for the votes of a merge, and their collectors fill first."""
         state = services.local.state
-        if vote.role >= state.assignments[0].era.group_count and vote.epoch <= state.epoch + DELTAS_PER_WINDOW:
+        is_due = vote.role >= state.assignments[0].era.group_count and vote.epoch <= state.epoch + DELTAS_PER_WINDOW
+        if is_due and services.local.plan.is_reserve_short(len(state.registry)):
             return TrafficAccount.RELAYING
         return TrafficAccount.RETRY if vote.is_retry else None
 

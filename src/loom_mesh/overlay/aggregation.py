@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from loom_mesh.chain.bitmaps import decode_mask, encode_mask, select_members
+from loom_mesh.chain.planner import MIN_LARGE_MESH_NODE_COUNT
 from loom_mesh.chain.records import Aggregate, Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.vote_tree import MAX_CELL_SIZE, SET_COUNT, VoteRange
@@ -281,6 +282,7 @@ class Aggregation:
         turn = position % copy_count
         # Where a quorum needs most votes, the retries of a large range deliver the rest.
         is_sparing = len(vote_range.voters) > MAX_CELL_SIZE if self._vote_tree.is_degraded else topic.index > 0
+        is_sparing &= len(self._committee) >= MIN_LARGE_MESH_NODE_COUNT
         min_gain = (
             (is_sparing and turn > 0 and topic.index <= VIEWS_PER_ROUND) * MIN_VOTE_GAIN * vote_range.expected_count
         )

@@ -155,8 +155,8 @@ class Broadcast:
         self._sources.handle_finalization(local, trees, early_sources[:1])
         roots = self._list_connectable_roots() if epoch < self._origin_epoch + ORIGIN_EPOCH_COUNT else []
         self._outbox.emit(DeclarePeers("broadcast", [*self._sources.list_needed_peers(), *roots, *self._shortcuts]))
-        for announcement, held in self._messages.items():
-            if held.uninformed_nodes and announcement.topic.epoch > epoch:  # The previous window had no room for it.
+        for announcement, held in self._messages.items():  # The previous window may have had no room for a template.
+            if held.uninformed_nodes and announcement.topic.epoch > epoch and self._is_reserve_short():
                 self._announce_again(announcement)
 
     def renew_subscription(self, attempt: int) -> None:
@@ -190,13 +190,14 @@ class Broadcast:
             for item, missing in self._missing.items()
             if self._timers.is_scheduled(item) or not self._is_superseded(item)
         }
-        # No node can replace the origin. In a small mesh, a climbing copy has few other paths too.
+        # Only the receivers of a descending copy have other sources, and no node can replace the origin.
+        account = TrafficAccount.DECISION if upward else TrafficAccount.RELAYING
+        account = TrafficAccount.FINALITY if sender is None else account
         on_refused = functools.partial(self._handle_refusal, announcement)
-        upward_account = TrafficAccount.RELAYING if self._is_reserve_short() else TrafficAccount.DECISION
-        upward_account = TrafficAccount.FINALITY if sender is None else upward_account
         for node in receivers:
-            account = upward_account if node in upward else TrafficAccount.RELAYING
-            self._outbox.send_message([node], message, account, Priority.BROADCAST, on_refused=on_refused)
+            is_replaceable = self._is_reserve_short() and not (sender is None and node in upward)
+            copy_account = TrafficAccount.RELAYING if is_replaceable else account
+            self._outbox.send_message([node], message, copy_account, Priority.BROADCAST, on_refused=on_refused)
         if not isinstance(message, Certificate):
             topic, digest = announcement.topic, _get_body_digest(message)
             self.bodies.add_outline(topic.epoch, topic.index, digest, message.outline, sender)
@@ -249,6 +250,11 @@ class Broadcast:
     def _is_reserve_short(self) -> bool:
         return self._local.plan.is_reserve_short(len(self._local.state.registry))
 
+    def _get_reply_account(self, announcement: Announcement) -> TrafficAccount:
+        """In a large mesh, the receiver has other sources. Its window goes on filling until a commit certificate."""
+        is_replaceable = self._is_reserve_short() and announcement.topic.kind != Kind.COMMIT
+        return TrafficAccount.RELAYING if is_replaceable else TrafficAccount.CONSENSUS
+
     def record_delivery(self, sender: int, message: BroadcastMessage) -> None:
         """`message` is not verified yet, and may be too early or too late for that."""
         if sender in self.sources:
@@ -286,12 +292,13 @@ class Broadcast:
         A commit certificate is sent at once, since it ends the receiver's window.
         """
         held = self._messages.get(announcement := create_announcement(message))
+        account = self._get_reply_account(announcement)
         is_offered = held and self._is_offered(message) and announcement.topic.kind != Kind.COMMIT
         if isinstance(message, Certificate) and not is_offered:
-            self._outbox.send_message([node_id], message, TrafficAccount.CONSENSUS, on_refused=on_refused)
+            self._outbox.send_message([node_id], message, account, on_refused=on_refused)
         elif held:
             held.offered_nodes.add(node_id)
-            self._outbox.send_message([node_id], announcement, TrafficAccount.CONSENSUS, on_refused=on_refused)
+            self._outbox.send_message([node_id], announcement, account, on_refused=on_refused)
 
     def handle_offer(self, sender: int, announcement: Announcement) -> None:
         """This node has asked `sender` for what it lacks, so `sender` need not be a neighbor."""
@@ -307,7 +314,7 @@ class Broadcast:
 
     def _send_announcement(self, node_ids: Iterable[int], announcement: Announcement) -> None:
         on_refused = functools.partial(self._handle_refusal, announcement)
-        self._outbox.send_message(node_ids, announcement, TrafficAccount.CONSENSUS, on_refused=on_refused)
+        self._outbox.send_message(node_ids, announcement, self._get_reply_account(announcement), on_refused=on_refused)
 
     def _handle_refusal(self, announcement: Announcement, node_id: int) -> None:
         """`node_id` has got neither the message nor its announcement."""
@@ -347,7 +354,9 @@ class Broadcast:
             held.offered_nodes.discard(sender)
             held.receivers.update([sender] * is_served)
             on_refused = functools.partial(self._handle_refusal, announcement)
-            self._outbox.send_message([sender], held.message, TrafficAccount.CONSENSUS, on_refused=on_refused)
+            self._outbox.send_message(
+                [sender], held.message, self._get_reply_account(announcement), on_refused=on_refused
+            )
 
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
         if self._is_neighbor(sender) and self._add_announcer(sender, announcement):
