@@ -33,6 +33,7 @@ class NodeLoad(NamedTuple):
     path_count: int
     is_public: bool
     is_root: bool  # Of the broadcast. It gets a copy from each origin.
+    child_count: int = 0  # In the broadcast. Their windows go on filling until they have the commit certificate.
 
 
 class ViewReserve(NamedTuple):
@@ -66,6 +67,8 @@ def sum_view_reserve(tree: VoteTree, node: NodeLoad, body_bytes: int, topics: Se
             senders = (item.list_senders(index) for item, index in roles if index == get_set_index(topic))
             outbound_bytes += ACKNOWLEDGEMENT_BYTES * sum(map(len, senders))
         voter_bytes += int(rate * seconds) + (COPY_COUNT if node.is_root else 1) * message_bytes
+        if len(topics) == 1:  # The lock has left. The next epoch's template must not take the room of the commit.
+            voter_bytes += node.child_count * message_bytes
         aggregator_bytes += outbound_bytes + inbound_bytes
     template_bytes = bool(voter_bytes) * proposal_bytes  # The next epoch's follows the lock.
     return ViewReserve(voter_bytes + template_bytes, aggregator_bytes)

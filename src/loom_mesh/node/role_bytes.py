@@ -40,8 +40,9 @@ def sum_node_reserve(local: LocalState, topics: Sequence[Topic], path_count: int
     state, node_id, rate = local.state, local.node_id, local.plan.uplink_bytes_per_second
     if node_id is None:
         return ViewReserve()
-    roots = create_broadcast_trees(state, rate).trees[Stream.CONSENSUS].roots
-    load = NodeLoad(node_id, path_count, bool(state.profiles.is_public[node_id]), node_id in roots)
+    trees, is_public = create_broadcast_trees(state, rate), bool(state.profiles.is_public[node_id])
+    is_root = node_id in trees.trees[Stream.CONSENSUS].roots
+    load = NodeLoad(node_id, path_count, is_public, is_root, trees.count_children(node_id, Stream.CONSENSUS))
     tree = create_vote_tree(state, state.registry, rate)
     reserve = sum_view_reserve(tree, load, local.plan.body_bytes, topics)
     return ViewReserve(reserve.voter_bytes) if tree.is_degraded else reserve
