@@ -1,13 +1,15 @@
 """Asks the aggregators for this node's unlogged signatures before each new one. See journal/bugs/memory-snapshots.md.
 
-Usage: python experiments/confirmed_signatures.py NODE_COUNT SEED on|off
+Usage: python experiments/confirmed_signatures.py SEED on|off
 """
 
 import statistics
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 from loom_mesh.chain.records import Kind
+from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus import service
 from loom_mesh.consensus.effects import WriteVoteLog
 from loom_mesh.network.budget import TrafficAccount
@@ -15,10 +17,11 @@ from loom_mesh.network.interface import Peer, Priority
 from loom_mesh.network.messages import SignatureQuery, SignatureReport
 from loom_mesh.node.rollback_check import RETRY_HOPS, verify_own_vote
 from loom_mesh.node.signing_guard import SigningGuard
-from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, SimulationConfig
 from loom_mesh.testbed.simulator.simulation import Simulation
+from loom_mesh.testbed.simulator.timeline import convert_scenario
 
-FIRST_EPOCH, LAST_EPOCH = 4, 12
+SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "restart-240.toml"
+FIRST_EPOCH, LAST_EPOCH = 5, 12
 
 
 def install_confirmations() -> None:
@@ -60,10 +63,10 @@ def install_confirmations() -> None:
     service.MAX_SIGNATURE_REPORT_COUNT = 64
 
 
-def main(node_count: int, seed: int, is_confirming: bool) -> None:
+def main(seed: int, is_confirming: bool) -> None:
     if is_confirming:
         install_confirmations()
-    simulation = Simulation(SimulationConfig(node_count=node_count, seed=seed, **HOME_LINK_SETTINGS))
+    simulation = Simulation(convert_scenario(read_scenario(SCENARIO_PATH, [f"seed={seed}", "faults=[]"])))
     simulation.run_to_epoch(LAST_EPOCH)
     chain, records = simulation.monitor.chain, simulation.monitor.records
     seconds = (chain[LAST_EPOCH].time - chain[FIRST_EPOCH].time) / (LAST_EPOCH - FIRST_EPOCH)
@@ -75,4 +78,4 @@ def main(node_count: int, seed: int, is_confirming: bool) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3] == "on")
+    main(int(sys.argv[1]), sys.argv[2] == "on")

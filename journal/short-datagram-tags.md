@@ -23,4 +23,4 @@ With the short tag, one run of `scenarios/attack.toml` on 64 real nodes at the t
 median epoch of 15.0 s, 1.10 times its roofline. The earlier run had 67% and 16.4 s, on older code and other machines.
 
 **The price.** A forged datagram passes with probability 2^-64 instead of 2^-128, and CCM needs a nonce. A repeated nonce
-reveals only public data. GCM would also reveal its authentication key.
+reveals only public data. GCM would also reveal its authentication key. A [synthetic IV](bugs/memory-snapshots.md#a-clock-that-stands-still) has since replaced CCM.

@@ -24,8 +24,7 @@ It is now checked too.
 whole resumes like one that has restarted.
 On four real processes, each had caught up 0.5 to 0.7 s after a pause of 15 s.
 
-**Not covered.** A guest whose clocks both continue from the snapshot sees no gap until its wall clock is corrected, and can sign before
-that. Neither is a restore within 10 s detected. The limits of the check itself remain.
+A guest whose clocks both continue from the snapshot sees no gap, and neither does one that is restored within 10 s. See [below](#a-clock-that-stands-still).
 
 **Test.** `tests/consensus/test_rollback_check.py`.
 
@@ -50,4 +49,27 @@ handshake, the numbers had followed the clock.
 
 A jump of the clock now skips 1,024 numbers per second. Where that would expire the keys, the session starts anew instead. Dropping the keys
 after every jump was rejected: each short suspension would cost a handshake per peer, and look like a second process with the same key.
-A datagram that leaves before the node's first event still repeats a nonce, which reveals the XOR of two plaintexts.
+
+## A clock that stands still
+
+Such a process repeats sequence numbers, or uses keys that its peers have replaced. Peers dropped those datagrams silently, and accepted its votes once a retry had a new number or key.
+
+**Fix.** A peer that sees a repeated number or a new process sends the sender's latest signature, if it holds one, at most once per epoch. If the log lacks it, the node discards the log, stops its retries,
+and starts its sessions anew. A signature cannot be forged, so no hostile peer can use this to silence a node. A plain notice of the number was rejected for that reason.
+In 20 simulated restores of one node of seven, 19 discarded their logs within 1.7 s, and no peer accepted a vote of theirs. Seven of those had signed first. The other kept its log and voted; it was not traced.
+
+**The nonce.** A datagram that left before the jump was noticed repeated a nonce of AES-CCM, which revealed the XOR of two plaintexts. The cipher now derives its key stream from the tag (SIV), so no signal is needed.
+Datagrams keep their size.
+
+**Cost.** No bytes without a restart or a duplicated datagram, and otherwise about 140 from each aggregator of that node. A datagram of 100 bytes takes 6 instead of 3 µs, and one of 1,400 takes 11 instead of 6 (real, on a loaded core).
+
+**Open.** The process can sign before the first answer arrives. A hostile receiver can use that signature, and nodes that are restored together accept each other's.
+
+| Attempt (simulated, with frozen clocks) | Restored quorums of 4 and 13 that forked or voted twice | Epoch of `restart-240.toml` without faults, one seed |
+|---|---|---|
+| The fix above | 4 of 12; with tasks of 20 s instead of 0.5 s, 1 of 12 | 23.1 s |
+| Also, an aggregator confirms the log before each signature (`experiments/confirmed_signatures.py`) | 8 of 12 | 26.3 s |
+
+The confirmation fails because restored aggregators confirm each other, as a hostile one would. Only an answer of the one running member helps, and waiting for a given member would let one crash halt the run.
+So no fix by messages is possible: until that member's datagram arrives, the restored nodes equal the originals with one slow peer. A signal of the hypervisor, such as a VM generation counter,
+would help where it exists. It was not built, since no machine with one was available to test it.

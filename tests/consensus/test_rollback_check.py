@@ -1,6 +1,7 @@
 """A snapshot of a whole disk leaves no local trace, so each start asks peers before it signs."""
 
 import copy
+import functools
 from collections import Counter
 
 import msgspec
@@ -443,3 +444,18 @@ def test_forged_unrequested_report_changes_nothing():
     report = SignatureReport(0, (vote,), is_requested=False)
     core.handle_message(Peer(forger.local.key.transport_key), msgspec.msgpack.encode(report))
     assert core.signing.may_sign(core.tip.state.epoch + 1)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restored nodes sign before the running one answers")
+def test_quorum_restored_without_a_jump_of_its_clocks_does_not_fork(unrequested_reports):
+    for seed in range(8):
+        simulation = Simulation(create_small_config(node_count=13, seed=seed))
+        assert simulation.run_until(lambda simulation=simulation: not simulation.list_lagging_hosts(4))
+        hosts, start_time = simulation.hosts[:12], simulation.scheduler.now
+        restorations = [take_memory_snapshot(simulation, host, keeps_sessions=True) for host in hosts]
+        assert simulation.run_to_epoch(16)
+        for host, restore_snapshot in zip(hosts, restorations, strict=True):
+            restore_snapshot()
+            host.process.clock._offset_seconds -= simulation.scheduler.now - start_time
+        assert not simulation.run_until(functools.partial(list_forks, simulation), 60)
