@@ -56,7 +56,8 @@ Such a process repeats sequence numbers, or uses keys that its peers have replac
 
 **Fix.** A peer that sees a repeated number or a new process sends the sender's latest signature, if it holds one, at most once per epoch. If the log lacks it, the node discards the log, stops its retries,
 and starts its sessions anew. A signature cannot be forged, so no hostile peer can use this to silence a node. A plain notice of the number was rejected for that reason.
-In 20 simulated restores of one node of seven, 19 discarded their logs within 1.7 s, and no peer accepted a vote of theirs. Seven of those had signed first. The other kept its log and voted; it was not traced.
+In 20 simulated restores of one node of seven, 19 discarded their logs within 1.7 s, and no peer accepted a vote of theirs. Seven of those had signed first. The other had already repeated the original's latest vote when the reports arrived, so it kept its log.
+Such a log can still lack a lock, so a report now also holds that epoch's commit vote.
 
 **The nonce.** A datagram that left before the jump was noticed repeated a nonce of AES-CCM, which revealed the XOR of two plaintexts. The cipher now derives its key stream from the tag (SIV), so no signal is needed.
 Datagrams keep their size.

@@ -356,7 +356,7 @@ def test_restored_process_signs_nothing_before_its_first_datagram_arrives(reques
 def test_restored_node_signs_nothing_although_the_holders_of_its_signatures_withhold_them(request, unrequested_reports):
     simulation, host = pause_after_snapshot(0)
     for other in simulation.hosts:
-        if other.process.core.consensus.find_latest_signature(host.index):
+        if other.process.core.consensus.list_latest_signatures(host.index):
             other.process.core.consensus._create_signature_report = lambda *_: SignatureReport(0, ())
     reason = "a peer that withholds a signature equals one that never received it"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
@@ -416,7 +416,7 @@ def test_report_that_arrives_after_the_check_has_ended_still_discards_the_log(mo
 def test_holder_whose_answers_are_lost_reports_the_signature_without_a_query(seed, unrequested_reports):
     simulation, host = pause_after_snapshot(seed)
     for other in simulation.hosts:
-        if (consensus := other.process.core.consensus).find_latest_signature(host.index):
+        if (consensus := other.process.core.consensus).list_latest_signatures(host.index):
             consensus._report_counts[host.index] = 2**30  # It answers no query.
             consensus._report_counts.clear = lambda: None
     assert_discards_log(simulation, host)
@@ -459,3 +459,11 @@ def test_quorum_restored_without_a_jump_of_its_clocks_does_not_fork(unrequested_
             restore_snapshot()
             host.process.clock._offset_seconds -= simulation.scheduler.now - start_time
         assert not simulation.run_until(functools.partial(list_forks, simulation), 60)
+
+
+def test_unrequested_report_holds_a_commit_vote_of_an_earlier_view():
+    simulation = Simulation(create_small_config(node_count=4))
+    consensus = simulation.hosts[0].process.core.consensus
+    topics = [Topic(Kind.COMMIT, 1, 0), Topic(Kind.PREPARE, 1, 2)]
+    consensus._recent_votes.list_votes = lambda _: [SignedVote(topic, bytes(32), bytes(48)) for topic in topics]
+    assert [vote.topic for vote in consensus.list_latest_signatures(1)] == topics

@@ -93,15 +93,15 @@ class SigningGuard:
                     self._forging_peers.add(peer)
 
     def report_signature(self, peer: Peer) -> None:
-        """`peer` may run from a snapshot. Send it its latest signature, at most once per epoch's duration."""
+        """`peer` may run from a snapshot. Send it its latest signatures, at most once per epoch's duration."""
         services, now = self._services, self._services.outbox.time()
         start_time = now - services.local.timing.epoch_seconds
         self._report_times = {node_id: time for node_id, time in self._report_times.items() if time > start_time}
         node_id = services.local.state.find_node_id(peer.transport_key)
         if node_id is None or node_id in self._report_times:
             return
-        if vote := self._consensus.find_latest_signature(node_id):
-            self._report_times[node_id], report = now, SignatureReport(0, (vote,), is_requested=False)
+        if votes := self._consensus.list_latest_signatures(node_id):
+            self._report_times[node_id], report = now, SignatureReport(0, votes, is_requested=False)
             services.outbox.send_to_peer(peer, report, TrafficAccount.DECISION, Priority.LIVENESS)
 
     def _create_rollback_check(self, is_first_start: bool, has_stale_sessions: bool = False) -> RollbackCheck:
