@@ -20,6 +20,13 @@ class MissingRecordError(ChainError):
     """An entry or a state is not stored, or is corrupt."""
 
 
+class CorruptRecordError(ChainError):
+    """A record that belongs to no epoch is damaged, and no default can stand for it."""
+
+    def __str__(self) -> str:
+        return self.reason
+
+
 class MissingBlobError(ChainError):
     digest: bytes
 

@@ -1,11 +1,14 @@
 """Every interface adds the valid proofs that a node has received after the end of its run."""
 
+import contextlib
+import sqlite3
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from loom_mesh.api.client import MeshClient
-from loom_mesh.api.http_client import fetch_json
+from loom_mesh.api.http_client import ApiError, NodeBusyError, fetch_json
 from loom_mesh.api.views import CreditsView
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain import result_proofs, transition
@@ -16,6 +19,7 @@ from loom_mesh.membership.proofs import iterate_late_proofs
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.observer.runtime import create_follower
 from loom_mesh.storage.archive import LATE_PROOFS_KEY, Archive
+from loom_mesh.storage.disk import DATABASE_NAME
 from loom_mesh.storage.memory import MemoryStore
 
 
@@ -91,3 +95,28 @@ def test_credits_warns_of_the_open_tasks_of_a_former_member(create_stored_chain,
     monkeypatch.setattr(LiveReader, "verify_state", lambda *_: state)
     assert main(["credits", str(chain.directory.path)]) == 0
     assert "4 members have tasks without a proof" in capsys.readouterr().err
+
+
+def test_damaged_proofs_give_an_error_until_an_observer_has_fetched_them_again(
+    create_stored_chain, start_api, monkeypatch, tmp_path, capsys
+):
+    (damaged, proof), (chain, _) = (finish_chain(create_stored_chain, monkeypatch) for _ in range(2))
+    chain.archive.write_values({LATE_PROOFS_KEY: [proof]})
+    with contextlib.closing(sqlite3.connect(damaged.directory.store_path / DATABASE_NAME)) as connection, connection:
+        connection.execute("REPLACE INTO records VALUES (?, ?, ?)", (LATE_PROOFS_KEY, b"", b""))
+    with pytest.raises(ApiError, match=r"status 503.*is corrupt"):
+        fetch_json(url := start_api(damaged), "/v1/credits", CreditsView)
+    assert main(["credits", str(damaged.directory.path)]) != 0
+    assert capsys.readouterr().out == ""
+    observer = create_follower(damaged.archive, chain.learner, [start_api(chain)], None, NodeOptions(tmp_path))
+    observer.poll_source(observer.sources[0])
+    assert fetch_json(url, "/v1/credits", CreditsView).nodes[0].credit == 2
+
+
+def test_node_that_awaits_late_proofs_reports_no_final_credit(create_stored_chain, start_api, monkeypatch):
+    chain, _ = finish_chain(create_stored_chain, monkeypatch)
+    chain.status_fields, url = {"awaits_late_proofs": True}, start_api(chain)
+    for path in ("credits", f"credits?epoch=0{chain.tip.state.epoch}", "late-proofs"):
+        with pytest.raises(NodeBusyError, match="still collects"):
+            fetch_json(url, f"/v1/{path}", CreditsView, 0.5)
+    assert fetch_json(url, "/v1/credits?epoch=2", CreditsView).epoch == 2

@@ -17,6 +17,7 @@ from loom_mesh.node.identity import read_genesis
 from loom_mesh.node.options import NodeOptions
 from loom_mesh.observer.runtime import create_follower
 from loom_mesh.storage.archive import Archive
+from loom_mesh.storage.memory import MemoryStore
 
 
 def test_invalid_options_are_refused_before_anything_is_stored(run_loom, stored_chain, start_api):
@@ -91,3 +92,15 @@ def test_observer_of_a_successor_serves_the_predecessor(successor_genesis, store
         while follower.advance_history():
             pass
         assert follower.find_retired_run(stored_chain.genesis.run_id)
+
+
+@pytest.mark.parametrize("keeps_history", [False, True])
+def test_observer_refers_a_request_for_the_predecessor_to_a_member(
+    run_loom, successor_genesis, stored_chain, start_api, tmp_path, keeps_history
+):
+    archive = Archive(ChainRules(successor_genesis), MemoryStore())
+    options = NodeOptions(tmp_path, keeps_history=keeps_history)
+    follower = create_follower(archive, stored_chain.learner, [start_api(stored_chain)], None, options)
+    follower.learner = stored_chain.learner
+    result = run_loom(f"credits {start_api(follower)} --run-id {stored_chain.run_id}")
+    assert (result.exit_status, "stores no earlier run; ask a member" in result.stderr) == (2, True), result.stderr

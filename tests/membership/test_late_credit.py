@@ -1,6 +1,7 @@
 """A member that is absent at the end of a run, or at its migration, gets its credit when it returns."""
 
 import functools
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,9 +10,11 @@ from loom_mesh.api.history import NodeReader
 from loom_mesh.chain import credit
 from loom_mesh.chain.genesis import create_genesis
 from loom_mesh.chain.records import ChangeTraining, LateProof, Upgrade
+from loom_mesh.errors import CorruptRecordError
 from loom_mesh.membership import joint_proofs, machine
 from loom_mesh.migration.live import inherit_current_run
 from loom_mesh.node.membership_store import MembershipStore
+from loom_mesh.storage.archive import LATE_PROOFS_KEY, Archive
 from loom_mesh.testbed.simulator import mesh
 from loom_mesh.testbed.simulator.modelled_learner import HashLearner
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -317,3 +320,45 @@ def test_members_get_all_credit_of_a_run_that_an_upgrade_ends(monkeypatch, perio
     assert state.upgrade == Upgrade(5, "9.1") and simulation.get_credit(outdated) < state.epoch < 70
     assert simulation.run_until(lambda: {read_credit(a, b) for a in hosts for b in hosts} == {state.epoch}, 300)
     assert simulation.monitor.latest_state.epoch == state.epoch and simulation.monitor.records.violations == []
+
+
+def finish_with_late_credit():
+    """Return a finished simulation whose last host has proved tasks after the end, and that host's credit."""
+    simulation = start_simulation(14)
+    *others, owner = simulation.hosts
+    (task_count,) = crash_hosts(simulation, [owner])
+    assert simulation.run_until(lambda: all(host.process.core.tip.state.is_finished for host in others))
+    assert simulation.get_credit(owner) < task_count
+    simulation.start_process(owner)
+    assert simulation.run_until(lambda: all(read_credit(host, owner) == task_count for host in others), 300)
+    return simulation, task_count
+
+
+def is_reporting_final_credit(host):
+    status = host.process.core.get_status()
+    return status.phase == "finished" and not status.awaits_late_proofs
+
+
+def test_node_with_an_empty_store_reports_final_credit_only_with_the_late_proofs():
+    simulation, task_count = finish_with_late_credit()
+    host, *_, owner = simulation.hosts
+    simulation.restart_process(host, "empty")
+    assert simulation.run_until(lambda: is_reporting_final_credit(host), 300)
+    assert read_credit(host, owner) == task_count
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_last_running_node_reports_final_credit_unless_its_proofs_are_damaged(monkeypatch, is_damaged):
+    simulation, task_count = finish_with_late_credit()
+    host, peer, *_, owner = simulation.hosts
+    for item in simulation.hosts:
+        simulation.stop_process(item)
+    with monkeypatch.context() as patch:
+        if is_damaged:
+            patch.setattr(Archive, "read_late_proofs", Mock(side_effect=CorruptRecordError(0, "corrupt")))
+        simulation.start_process(host)
+        assert simulation.run_until(lambda: is_reporting_final_credit(host), 60) != is_damaged
+    if is_damaged:
+        host.process.core.archive.write_values({LATE_PROOFS_KEY: []})
+        simulation.start_process(peer)
+    assert simulation.run_until(lambda: is_reporting_final_credit(host) and read_credit(host, owner) == task_count, 300)

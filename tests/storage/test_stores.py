@@ -12,10 +12,14 @@ from pathlib import Path
 
 import pytest
 
+from loom_mesh.errors import ChainError
+from loom_mesh.observer.follower import GAP_KEY
 from loom_mesh.storage import disk
+from loom_mesh.storage.archive import LATE_PROOFS_KEY
 from loom_mesh.storage.disk import DATABASE_NAME, CorruptStoreError, DiskStore, UnsupportedFormatError
 from loom_mesh.storage.interface import RESERVED_RECORD_BYTES, RESERVED_RECORD_KEY, VOTE_LOG_KEY, StorageError
 from loom_mesh.storage.memory import MemoryStore
+from loom_mesh.sync.recency.fork_detector import EVIDENCE_KEY
 
 LARGE_BLOB = random.Random(0).randbytes(disk.MAX_INLINE_BLOB_BYTES + 1)
 
@@ -302,3 +306,27 @@ def test_reserved_record_needs_no_free_space_and_survives_reopening(directory):
     for read_only in (False, True):
         with DiskStore(directory, read_only=read_only) as store:
             assert store.read_record(RESERVED_RECORD_KEY) == b"short"
+
+
+@pytest.mark.parametrize("key", [LATE_PROOFS_KEY, EVIDENCE_KEY, GAP_KEY])
+@pytest.mark.parametrize("is_written_earlier", [False, True])
+def test_damaged_critical_record_is_repaired_or_raises(directory, key, is_written_earlier):
+    def damage_record():
+        with contextlib.closing(sqlite3.connect(directory / DATABASE_NAME)) as connection, connection:
+            connection.execute("UPDATE records SET value = ?", (b"other",))
+
+    with DiskStore(directory) as store:
+        assert store.read_record(key) is None
+        store.write_batch({key: b"earlier" if not is_written_earlier else b"value"})
+    with DiskStore(directory) as store, DiskStore(directory, read_only=True) as reader:
+        if not is_written_earlier:
+            store.write_batch({key: b"value"})
+        else:
+            assert store.read_record(key) == b"value"
+        damage_record()
+        with pytest.raises(ChainError, match=f"{key}' is corrupt"):
+            reader.read_record(key)
+        assert [store.read_record(key), reader.read_record(key)] == [b"value", b"value"]
+    damage_record()
+    with DiskStore(directory) as store, pytest.raises(ChainError, match="is corrupt"):
+        store.read_record(key)

@@ -100,6 +100,11 @@ class _Routes:
                     f"{message}; retry, name an epoch or ask another node",
                     is_temporary=True,
                 )
+            case ["v1", "credits" | "late-proofs", *rest] if self._awaits_late_proofs(state, rest):
+                message = (
+                    "this node still collects the proofs that arrived after the run's end; retry or ask another node"
+                )
+                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
             case ["v1", "status"]:
                 status = self._monitor.get_status()
                 data_error = status.data_error and summarize_data_error(status.data_error)
@@ -119,11 +124,20 @@ class _Routes:
             return response
         raise HttpError(HTTPStatus.NOT_FOUND, f"path={path[:100]!r} is not a route of this API")
 
+    def _awaits_late_proofs(self, state: ChainState, epochs: list[str]) -> bool:
+        """They count only in the last epoch."""
+        is_last = all(text == "latest" or text.lstrip("0") == str(state.epoch) for text in epochs)
+        return is_last and state.is_finished and self._node.get_status().awaits_late_proofs
+
     def _get_retired_routes(self, run_id: str) -> tuple[ChainRoutes, ChainEnd]:
         if run_id not in self._retired_routes:
             run = self._node.find_retired_run(bytes.fromhex(run_id)) if re.fullmatch("[0-9a-f]{64}", run_id) else None
             if run is None:
-                if run_id in map(bytes.hex, self._genesis.ancestor_run_ids) and self._node.get_status().lacks_history:
+                status, is_ancestor = self._node.get_status(), run_id in map(bytes.hex, self._genesis.ancestor_run_ids)
+                if is_ancestor and status.is_observer:
+                    message = f"this node is an observer, which stores no earlier run; ask a member for {run_id=}"
+                    raise HttpError(HTTPStatus.NOT_FOUND, message)
+                if is_ancestor and status.lacks_history:
                     message = f"this node has asked its peers for the genesis of {run_id=}; retry or ask another node"
                     raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, is_temporary=True)
                 raise HttpError(HTTPStatus.NOT_FOUND, f"this node serves no retired run with run_id={run_id[:100]!r}")

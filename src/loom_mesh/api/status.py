@@ -91,7 +91,9 @@ class NodeStatus(Struct, frozen=True):
     source_warnings: tuple[str, ...] = ()  # An observer's sources that fail, or that have shown a fork.
     confirmation_age_seconds: float | None = None  # Since a member last confirmed an observer's epoch as the latest.
     no_task_reason: str | None = None  # Completes "because" while `has_task` is false.
+    awaits_late_proofs: bool = False  # Of a finished run. Its credit may be too low until it has its peers' proofs.
     # The `Monitor` adds these.
+    awaits_successor: bool = False  # An upgrade has ended the run, and this node will continue in its successor.
     activity: str = ""
     training: TrainingStatus = field(default_factory=TrainingStatus)
 

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from loom_mesh.audit.run_readers import open_run_reader
+from loom_mesh.errors import CorruptRecordError
 from loom_mesh.node.data_directory import DataDirectory
 from loom_mesh.node.retired_archives import open_retired_archives
 from loom_mesh.storage.archive import LATE_PROOFS_KEY, decode_value, find_latest_epoch
@@ -37,8 +38,11 @@ def open_downloaded_run(resources: contextlib.ExitStack, directory: DataDirector
     end = open_run_reader(directory.genesis_path.read_bytes(), current).header.predecessor
     ends = filter(None, (end, *(reader.header.predecessor for reader in earlier.values())))
     encoded_proofs = [item.encoded_late_proofs for item in ends]
-    encoded_proofs += [get_store(reader).read_record(LATE_PROOFS_KEY) or b"" for reader in earlier.values()]
-    has_late_proofs = any(decode_value(data, list) for data in encoded_proofs)
+    try:
+        encoded_proofs += [get_store(reader).read_record(LATE_PROOFS_KEY) or b"" for reader in earlier.values()]
+        has_late_proofs = any(decode_value(data, list) for data in encoded_proofs)
+    except CorruptRecordError:  # The successor's genesis has the proofs that count.
+        has_late_proofs = True
     while end:
         summary = read_summary(store := DownloadedStore(end, current, earlier))
         if not summary and has_late_proofs and (own := earlier.get(end.run_id)):

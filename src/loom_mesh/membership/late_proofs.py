@@ -26,6 +26,7 @@ HANDOVER_PEER_COUNT = 8  # Asked in each round.
 HANDOVER_ROUND_HOPS = 8
 MAX_SILENT_ROUND_COUNT = 8
 MAX_HANDOVER_ROUND_COUNT = 64  # A hostile peer can keep reporting another digest.
+UNCONFIRMED_DIGEST = bytes(LATE_DIGEST_BYTES)  # It differs from every peer's, so it gets a reply and confirms nothing.
 
 
 @dataclass(frozen=True)
@@ -63,6 +64,15 @@ class LateProofExchange:
         self._is_leaving = False
         self._results: ResultsByRun = {}
         self._handover: _Handover | None = None
+        self.is_comparing = self._has_lost_proofs = False
+        self._silent_round_count = 0
+
+    def require_comparison(self, has_lost_proofs: bool) -> None:
+        """Call before `start`. `is_comparing` then holds until a peer has the same credit.
+
+        The last running node of a run has no such peer, so silence ends it too, unless `has_lost_proofs`.
+        """
+        self.is_comparing, self._has_lost_proofs = bool(self._state.open_tasks), has_lost_proofs
 
     def start(self, stored_proofs: Sequence[LateProof], results: ResultsByRun) -> None:
         self._stored_proofs = stored_proofs
@@ -87,6 +97,10 @@ class LateProofExchange:
     def handle_report(self, peer: Peer, report: LateProofReport) -> None:
         self.add_proofs(report.proofs)
         is_equal = report.digest == self._digest
+        if self.is_comparing and report.digest != UNCONFIRMED_DIGEST:
+            self.is_comparing, self._silent_round_count = not is_equal, 0
+            if is_equal and self._has_lost_proofs:
+                self._store_proofs()
         if report.remaining_reply_count and (report.is_leaving or not is_equal):
             self._send_report(peer, () if is_equal else self._select_proofs(), report.remaining_reply_count - 1)
         if handover := self._handover:
@@ -105,10 +119,14 @@ class LateProofExchange:
             self._proofs += accepted
             self._digest = self._hash_credit()
             self._outbox.emit(LateCreditChanged(state))
-            self._outbox.write_values({LATE_PROOFS_KEY: list(dict.fromkeys([*self._stored_proofs, *self._proofs]))})
+            if not (self.is_comparing and self._has_lost_proofs):  # A partial list must not hide the damage.
+                self._store_proofs()
             self._timers.schedule("round", MIN_INTERVAL_SECONDS, self._start_round)
             if any(proof.witnessed_commitments for proof in accepted):
                 self.prove_results(self._results)
+
+    def _store_proofs(self) -> None:
+        self._outbox.write_values({LATE_PROOFS_KEY: list(dict.fromkeys([*self._stored_proofs, *self._proofs]))})
 
     def _hash_credit(self) -> bytes:
         return hash_values("late credit", [row.owners for row in self._state.open_tasks])[:LATE_DIGEST_BYTES]
@@ -125,7 +143,10 @@ class LateProofExchange:
     def _start_round(self) -> None:
         """Most members may have stopped since the end, so the most recently learned contacts are asked too."""
         self._timers.schedule("round", self._interval_seconds, self._start_round)
-        self._interval_seconds = min(MAX_INTERVAL_SECONDS, 2 * self._interval_seconds)
+        self._silent_round_count += 1
+        if not self.is_comparing or self._silent_round_count > MAX_SILENT_ROUND_COUNT:
+            self._interval_seconds = min(MAX_INTERVAL_SECONDS, 2 * self._interval_seconds)
+            self.is_comparing &= self._has_lost_proofs
         relays, contacts = self._list_relays(), list(map(Peer, self._list_contacts()))
         for peer in dict.fromkeys(self._random.choice(peers) for peers in (relays, contacts[:4]) if peers):
             self._send_report(peer, (), remaining_reply_count=2)
@@ -160,5 +181,6 @@ class LateProofExchange:
 
     def _send_report(self, peer: Peer, proofs: tuple[LateProof, ...], remaining_reply_count: int) -> None:
         """A digest confirms proofs to a leaver, so they are synced first."""
-        report = LateProofReport(self._digest, proofs, remaining_reply_count, self._is_leaving)
+        digest = UNCONFIRMED_DIGEST if self.is_comparing else self._digest
+        report = LateProofReport(digest, proofs, remaining_reply_count, self._is_leaving)
         self._outbox.call_when_synced(lambda: self._outbox.send_to_peer(peer, report, TrafficAccount.POLLING))

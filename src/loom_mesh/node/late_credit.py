@@ -28,7 +28,9 @@ class LateCredit:
             run_id: read_retired_results(services.local, run_id, archive) for run_id, archive in archives.items()
         }
         # The node that migrated a run may have lacked some proofs.
-        self._forwarded = ForwardedProofs(proof for item in archives.values() for proof in item.read_late_proofs())
+        self._forwarded = ForwardedProofs(
+            proof for item in archives.values() for proof in item.find_late_proofs() or ()
+        )
         self._store_inherited_proofs()
         self._removed_key_prover = RemovedKeyProver(services.outbox)
         self._deposits = DepositExchange(services, archives.values())
@@ -50,11 +52,18 @@ class LateCredit:
         own_proofs = iterate_late_proofs(state, public_key, self._get_results())
         return [*self._forwarded.select_proofs(state), *deposited, *own_proofs]
 
-    def handle_finished_run(self) -> None:
-        services = self._services
+    def handle_finished_run(self, is_live: bool) -> None:
+        """Unless this node has just seen the run end, its peers may have proofs that it lacks."""
+        services, stored = self._services, self._services.archive.find_late_proofs()
         self._exchange = LateProofExchange(services.outbox, services.local, services.transport.list_contacts)
-        self._exchange.start(services.archive.read_late_proofs() + self._forwarded.proofs, self._get_results())
+        if stored is None or not is_live:
+            self._exchange.require_comparison(has_lost_proofs=stored is None)
+        self._exchange.start([*(stored or ()), *self._forwarded.proofs], self._get_results())
         services.outbox.call_later(DEPOSIT_DELAY_EPOCHS * services.local.timing.epoch_seconds, self._add_deposits)
+
+    @property
+    def awaits_proofs(self) -> bool:
+        return self._exchange.is_comparing if self._exchange else self._services.tip.state.is_finished
 
     def handle_result(self) -> None:
         """A slow node's last task can outlast the run."""
@@ -84,7 +93,7 @@ class LateCredit:
 
     def _store_inherited_proofs(self) -> None:
         """The credit that this node has reported for an ended run stays in its totals until blocks hold it."""
-        services, stored = self._services, self._services.archive.read_late_proofs()
+        services, stored = self._services, self._services.archive.find_late_proofs() or []
         if not (self._forwarded.proofs and has_inherited_tasks(services.tip.state)):
             return
         if len(proofs := list(dict.fromkeys([*stored, *self._forwarded.proofs]))) > len(stored):

@@ -160,7 +160,7 @@ class Lifecycle:
         if state.is_finished:
             services.trainer.stop(keeps_finalized_task=True)
             services.auditor.stop()
-            self._late_credit.handle_finished_run()
+            self._late_credit.handle_finished_run(self._was_live)
             return
         if services.ledger.state.epoch != state.epoch:
             self.finalizer.open_epoch()

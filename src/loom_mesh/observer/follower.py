@@ -17,7 +17,7 @@ from loom_mesh.api.remote_node import REBUILD_BYTES_PER_SECOND
 from loom_mesh.api.status import NodeStatus, Phase
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.thresholds import compute_quorum
-from loom_mesh.errors import ChainError
+from loom_mesh.errors import ChainError, CorruptRecordError
 from loom_mesh.learning.data.config import DataError
 from loom_mesh.observer import clock
 from loom_mesh.observer.download_timeout import DownloadTimeout
@@ -49,7 +49,10 @@ class Follower:
         self._tip_timeout, self._history_timeout = DownloadTimeout(len(sources)), DownloadTimeout(len(sources))
         self.old_weights = OldWeights(replica, sources, self._get_download_seconds)
         self._max_gap_epochs, self._missed_epoch_count = max_gap_epochs, 0
-        self.gap_end_epoch = self.archive.read_value(GAP_KEY, int) or 0
+        try:
+            self.gap_end_epoch = self.archive.read_value(GAP_KEY, int) or 0
+        except CorruptRecordError:
+            self.gap_end_epoch = replica.tip.state.epoch
 
     @property
     def tip(self) -> Tip:

@@ -111,8 +111,8 @@ class Replica:
         if (proofs := source.archive.read_late_proofs()) == self._late_proofs.get(source, []):
             return
         with self._late_proof_lock:
-            stored = self.archive.read_late_proofs()
-            _, accepted = self.archive.rules.apply_late_proofs(self.state, [*stored, *proofs])
+            stored = self.archive.find_late_proofs()
+            _, accepted = self.archive.rules.apply_late_proofs(self.state, [*(stored or ()), *proofs])
             if accepted != stored:
                 self.archive.write_values({LATE_PROOFS_KEY: accepted})
         self._late_proofs[source] = proofs

@@ -17,7 +17,7 @@ from loom_mesh.chain.steering import find_upcoming_adoption, list_prepared_epoch
 from loom_mesh.chain.transition import ChainRules
 from loom_mesh.crypto.blob_tree import build_index_blobs, parse_index_blob, read_chunks, split_chunks
 from loom_mesh.crypto.mountain_range import encode_new_nodes, find_leaf, read_leaf_path
-from loom_mesh.errors import ChainError, MissingBlobError, MissingRecordError
+from loom_mesh.errors import ChainError, CorruptRecordError, MissingBlobError, MissingRecordError
 from loom_mesh.learning.interface import Checkpoint, Learner
 from loom_mesh.learning.window import find_sketch_start
 from loom_mesh.storage.interface import Store
@@ -98,6 +98,13 @@ class Archive:
     def read_late_proofs(self) -> list[LateProof]:
         """Return the proofs that arrived after the run had finished."""
         return self.read_value(LATE_PROOFS_KEY, list[LateProof]) or []
+
+    def find_late_proofs(self) -> list[LateProof] | None:
+        """Return None if the record is damaged. Only a caller that collects the proofs again may continue then."""
+        try:
+            return self.read_late_proofs()
+        except CorruptRecordError:
+            return None
 
     def encode_entry(
         self, parent: ChainState, entry: LedgerEntry, state: ChainState, is_latest: bool = True

@@ -19,10 +19,17 @@ from pathlib import Path
 from threading import Lock
 from typing import Any, Self
 
+from loom_mesh.errors import CorruptRecordError
 from loom_mesh.filesystem.directories import create_directory, measure_free_disk_bytes, sync_directory
 from loom_mesh.filesystem.permissions import check_access
 from loom_mesh.storage.files import open_atomic_file, sync_file, write_atomic_file
-from loom_mesh.storage.interface import RESERVED_RECORD_BYTES, RESERVED_RECORD_KEY, VOTE_LOG_KEY, StorageError
+from loom_mesh.storage.interface import (
+    CRITICAL_RECORD_KEYS,
+    RESERVED_RECORD_BYTES,
+    RESERVED_RECORD_KEY,
+    VOTE_LOG_KEY,
+    StorageError,
+)
 from loom_mesh.storage.record_mirror import allocate_mirror, read_mirror, write_mirror
 
 logger = logging.getLogger(__name__)
@@ -45,6 +52,7 @@ _SCHEMA = f"""
 """
 _LOST_DATA_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_FSYNC)
 _OWN_FILE_NAME = re.compile(r"([0-9a-f]{16}|[0-9a-f]{64})(\.[0-9a-f]{8}\.tmp)?")  # A snapshot or a large blob.
+_WRITE_RECORD = "REPLACE INTO records VALUES (?, ?, ?)"
 _LIST_SCHEMA = "SELECT CAST(sql AS BLOB) FROM sqlite_master ORDER BY name"
 
 
@@ -75,6 +83,7 @@ class DiskStore:
         self.on_vote_log_written: Callable[[bytes], None] | None = None  # An OSError from it fails the batch.
         self.write_seconds = 0.0  # The duration of all writes and their syncs, summed over the threads.
         self._read_only = read_only
+        self._critical_values: dict[str, bytes] = {}  # As last written or read. Only the writer has them.
         self._files_directory = directory / "files"
         self._write_lock, self._read_lock, self._blob_file_lock = Lock(), Lock(), Lock()
         if read_only and not (directory / DATABASE_NAME).is_file():
@@ -120,9 +129,11 @@ class DiskStore:
         ):
             for digest, blob in large_blobs.items():
                 write_atomic_file(self._get_file_path(digest), blob)
-            with self._write_lock, self._writer:
-                self._writer.executemany("REPLACE INTO records VALUES (?, ?, ?)", record_rows)
-                self._writer.executemany("REPLACE INTO blobs VALUES (?, ?)", blob_rows)
+            with self._write_lock:
+                with self._writer:
+                    self._writer.executemany(_WRITE_RECORD, record_rows)
+                    self._writer.executemany("REPLACE INTO blobs VALUES (?, ?)", blob_rows)
+                self._critical_values.update({key: records[key] for key in CRITICAL_RECORD_KEYS if key in records})
 
     def write_reserved_record(self, value: bytes) -> None:
         with self._guard_write():
@@ -131,11 +142,36 @@ class DiskStore:
     def read_record(self, key: str) -> bytes | None:
         if key in (VOTE_LOG_KEY, RESERVED_RECORD_KEY) and (mirrored := read_mirror(self.directory / key)):
             return mirrored
-        for checksum, value in self._query_rows("SELECT checksum, value FROM records WHERE key = ?", key):
+        value, is_damaged = self._query_record(key)
+        if key not in CRITICAL_RECORD_KEYS:
+            return value
+        if value is None and key in self._critical_values:
+            return self._repair_record(key)
+        if is_damaged:
+            raise CorruptRecordError(0, f"the stored record {key!r} is corrupt")
+        if value is not None and not self._read_only:
+            self._critical_values.setdefault(key, value)
+        return value
+
+    def _query_record(self, key: str) -> tuple[bytes | None, bool]:
+        """Return the intact value or None, and whether the row is damaged or unreadable."""
+        try:
+            rows = self._run_query("SELECT checksum, value FROM records WHERE key = ?", key)
+        except StorageError as error:
+            logger.warning("%s", error)
+            return None, True
+        for checksum, value in rows:
             if isinstance(value, bytes) and checksum == _compute_checksum(key, value):
-                return value
+                return value, False
             logger.warning("record %r in %s is corrupt", key, self.directory)
-        return None
+        return None, bool(rows)
+
+    def _repair_record(self, key: str) -> bytes:
+        with self._write_lock:
+            value = self._critical_values[key]
+            with contextlib.suppress(StorageError), self._guard_write(), self._writer:  # The next read retries.
+                self._writer.execute(_WRITE_RECORD, (key, _compute_checksum(key, value), value))
+        return value
 
     def read_blob(self, digest: bytes) -> bytes | None:
         for blob in self._read_blob_copies(digest):
@@ -210,23 +246,26 @@ class DiskStore:
 
     def _query_rows(self, query: str, *parameters: object) -> list[Any]:
         try:
-            with self._translate_errors("read from"), self._read_lock:
-                while self._lockless_versions is not None:
-                    try:
-                        rows = self._reader.execute(query, parameters).fetchall()
-                        if self._lockless_versions == self._read_file_versions():
-                            return rows
-                    except sqlite3.Error:
-                        if self._lockless_versions == self._read_file_versions():
-                            raise
-                    # A node has started, so cached pages may be stale.
-                    self._reader.close()
-                    self._writer.close()
-                    self._open_read_only()
-                return self._reader.execute(query, parameters).fetchall()
+            return self._run_query(query, *parameters)
         except StorageError as error:
             logger.warning("%s", error)
             return []
+
+    def _run_query(self, query: str, *parameters: object) -> list[Any]:
+        with self._translate_errors("read from"), self._read_lock:
+            while self._lockless_versions is not None:
+                try:
+                    rows = self._reader.execute(query, parameters).fetchall()
+                    if self._lockless_versions == self._read_file_versions():
+                        return rows
+                except sqlite3.Error:
+                    if self._lockless_versions == self._read_file_versions():
+                        raise
+                # A node has started, so cached pages may be stale.
+                self._reader.close()
+                self._writer.close()
+                self._open_read_only()
+            return self._reader.execute(query, parameters).fetchall()
 
     def _get_file_path(self, file_id: bytes) -> Path:
         return self._files_directory / file_id.hex()

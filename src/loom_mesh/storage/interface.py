@@ -7,6 +7,8 @@ VOTE_LOG_KEY = "vote_log"  # An older value of this record could make the node s
 RECOVERY_NONCE_KEY = "recovery_nonce"
 RESERVED_RECORD_KEY = "reserved_record"
 RESERVED_RECORD_BYTES = 16_000
+# The absence of these records is itself an answer: no late credit, no fork, and no gap in the observed losses.
+CRITICAL_RECORD_KEYS = frozenset({"late_proofs", "fork_evidence", "gap_end_epoch"})
 
 
 class StorageError(OSError):
@@ -24,7 +26,8 @@ class Store(Protocol):
         It is not atomic: after a power failure, the record may read as None.
         """
 
-    def read_record(self, key: str) -> bytes | None: ...
+    def read_record(self, key: str) -> bytes | None:
+        """Raise CorruptRecordError if one of `CRITICAL_RECORD_KEYS` is damaged and cannot be repaired."""
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return a blob written by `write_batch` or as part of a snapshot."""
