@@ -147,3 +147,17 @@ def test_threads_share_a_client(stored_chain, start_api, monkeypatch):
     with ThreadPoolExecutor(2) as executor:
         assert [item.epoch for item in executor.map(client.fetch_checkpoint, (5, 6))] == [5, 6]
     assert copy.copy(client).fetch_checkpoint().epoch == 6
+
+
+def test_client_repeats_a_proof_from_a_node_that_was_catching_up(stored_chain, start_api, monkeypatch):
+    client = MeshClient(start_api(stored_chain), stored_chain.run_id)
+    client.fetch_checkpoint(6)
+    old_paths = [stored_chain.archive.read_history_path(1, stored_chain.tips[2].state)]
+    fetch_path = RemoteNode.fetch_history_path
+    monkeypatch.setattr(
+        RemoteNode, "fetch_history_path", lambda *query: old_paths.pop() if old_paths else fetch_path(*query)
+    )
+    assert client.fetch_checkpoint(1).hash == stored_chain.tips[1].state.block_hash.hex()
+    monkeypatch.setattr(RemoteNode, "fetch_history_path", lambda *_: [])
+    with pytest.raises(ChainError, match="precedes epoch 6 is invalid"):
+        client.fetch_checkpoint(1)

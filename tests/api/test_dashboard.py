@@ -4,6 +4,7 @@ import os
 import threading
 from types import SimpleNamespace
 from typing import get_args
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -286,3 +287,10 @@ def test_ban_keeps_its_node_and_reason_after_the_account_expires(create_stored_c
     )
     assert "Left or removed 1" in browser.find_element(By.ID, "membership").text
     assert browser.find_element(By.CSS_SELECTOR, "#ban-note a").get_dom_attribute("href") == "v1/credits"
+
+
+def test_refused_overview_shows_its_error_and_the_stall(stored_chain, start_api, browser, monkeypatch):
+    monkeypatch.setattr(views, "describe_overview", Mock(side_effect=ChainError(6, "unproven")))
+    stored_chain.status_fields = {"stall_reason": "no source answers"}
+    browser.get(start_api(stored_chain))
+    wait_for_text(browser, "stale", "unproven; ask another node. Stalled: no source answers.")

@@ -6,7 +6,9 @@ from pathlib import Path
 import pytest
 
 from loom_mesh.cli import node
+from loom_mesh.cli.doctor import Doctor
 from loom_mesh.cli.files import write_json
+from loom_mesh.cli.main import create_parser
 from loom_mesh.node.addresses import list_resolved_peers, select_advertised_address, select_listen_address
 from loom_mesh.node.data_directory import DataDirectory, RuntimeInfo
 
@@ -57,6 +59,8 @@ def test_restart_needs_no_file_of_the_first_start(run_loom, start_node, options)
     Path("input").unlink()
     Path("genesis.json").unlink()
     assert start_node(options) == expected
+    checks = dict(Doctor(create_parser("doctor").parse_args(["doctor", *options.split()])).iterate_checks())
+    assert checks["version"]().level == "ok"
     assert run_loom(f"node {options} --run-id {'0' * 64}").exit_status == 2
 
 

@@ -13,6 +13,7 @@ from loom_mesh.api.http_client import ApiError, NodeBusyError, fetch_json
 from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.api.views import CheckpointView, describe_credits, describe_overview
 from loom_mesh.audit.light_client import LightClient
+from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.audit.verify import replay_update
 from loom_mesh.chain.checkpoints import Tip
 from loom_mesh.chain.records import ExpiredAccount, PaceDeclaration
@@ -164,3 +165,16 @@ def test_replay_selects_the_latest_epoch_that_has_merged_its_group(run_loom, cre
     chain = create_stored_chain().append_epochs(1)
     chain.append_epoch(contributors=[(1,), (1,)])
     assert "epoch 1, group 0 replays" in run_loom("replay --device numpy --workers 1", chain.directory.path).stdout
+
+
+def test_replay_uses_the_block_that_it_has_verified(run_loom, stored_chain, start_api, monkeypatch):
+    """The readers of earlier releases would not compare a second response with the trusted checkpoint."""
+    replay = LiveReader.replay_update
+
+    def replay_from_altered_source(*arguments):
+        stored_chain.archive.write_values({"entry/3": replace(stored_chain.archive.read_entry(3), manifest=())})
+        return replay(*arguments)
+
+    monkeypatch.setattr(LiveReader, "replay_update", replay_from_altered_source)
+    options = f"--device numpy --workers 1 --epoch 3 --trusted-checkpoint 6:{stored_chain.tip.state.block_hash.hex()}"
+    assert "replays bit-exactly" in run_loom(f"replay {start_api(stored_chain)} {options}").stdout

@@ -18,6 +18,7 @@ from loom_mesh.api.history import RetiredRunView
 from loom_mesh.api.http_client import ApiError, stream_response
 from loom_mesh.api.monitor import Monitor
 from loom_mesh.api.remote_node import RemoteNode
+from loom_mesh.api.status import TrainingStatus
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.records import PaceDeclaration, Upgrade, list_part_digests
 from loom_mesh.chain.transition import ChainRules
@@ -512,3 +513,17 @@ def test_skip_ends_the_confirmation_of_a_frozen_source(create_stored_chain, star
         follower.poll_source(source)
     follower.advance_tip()
     assert (follower.tip.state.epoch, follower.get_status().is_caught_up) == (2, False)
+
+
+@pytest.mark.parametrize(("claimed_epoch", "adoption_epoch"), [(1, 2), (0, 0)], ids=["adoption", "successor"])
+def test_honest_claim_of_an_earlier_baseline_does_not_delay_the_next_one(
+    stored_chain, start_api, open_observer, clock, claimed_epoch, adoption_epoch
+):
+    run_steps(follower := open_observer(stored_chain, start_api(stored_chain)), clock)
+    source, training = follower.sources[0], TrainingStatus(loss=3.0, loss_epoch=6)
+    loss_check, epochs = LossCheck([source], follower.old_weights), []
+    for epoch in (claimed_epoch, claimed_epoch, 3):
+        source.claim = replace(source.claim, training=sources.LossClaim(2.0, epoch))
+        if tip := loss_check.fetch_claimed_tip(training, adoption_epoch):
+            epochs.append(tip.state.epoch)
+    assert epochs == ([3] if adoption_epoch else [0, 3])

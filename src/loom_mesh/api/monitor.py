@@ -195,7 +195,8 @@ class Monitor:
                 tokens_per_second=(state.merged_token_count - first.token_count) / elapsed_seconds,
                 remaining_seconds=remaining_epoch_count * epoch_seconds if has_end else None,
             )
-        return replace(status, activity=describe_activity(status), training=training)
+        awaits_successor = bool(state.upgrade) and not status.is_observer
+        return replace(status, awaits_successor=awaits_successor, activity=describe_activity(status), training=training)
 
     def poll_losses(self, history: History[Tip]) -> LossesView:
         """Return the points of the curve computed so far, and continue with the missing ones in the background."""

@@ -28,11 +28,14 @@ REBUILD_BYTES_PER_SECOND = 5e6  # Extends the timeout of a checkpoint by its siz
 class RemoteNode(RemoteSource):
     def __init__(self, url: str, timeout_seconds: float | None = None) -> None:
         self.url, self._timeout_seconds = url, timeout_seconds or WEIGHTS_TIMEOUT_SECONDS
+        self.verified_entries: dict[int, bytes] = {}  # By epoch. They replace the node's responses.
 
     def fetch_latest_epoch(self) -> int:
         return fetch_json(self.url, "/v1/checkpoints/latest", CheckpointView).epoch
 
     def fetch_entry(self, epoch: int) -> bytes:
+        if epoch in self.verified_entries:
+            return self.verified_entries[epoch]
         return fetch_json(self.url, f"/v1/checkpoints/{epoch}", CheckpointView, self._timeout_seconds).entry or b""
 
     def fetch_ledger_page(self, first_epoch: int) -> LedgerPage:

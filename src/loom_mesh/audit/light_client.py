@@ -1,5 +1,6 @@
 """Verifies single epochs of an untrusted source, in a time that depends on how often the registry was replaced."""
 
+import contextlib
 from typing import NamedTuple, NoReturn, Protocol
 
 from loom_mesh.chain.light_client import CertifiedBlock, can_skip_to_block
@@ -12,6 +13,7 @@ from loom_mesh.errors import ChainError, ForkError
 from loom_mesh.storage.layout import StorageLayout
 from loom_mesh.stored_runs.progress import ProgressLog
 
+PROOF_ATTEMPT_COUNT = 3  # A proof ends at the source's tip, which may precede the verified epoch at first.
 _PROGRESS_MESSAGE = (
     "verified up to epoch %d of %d; a node may first have to fetch old epochs from its peers, "
     "which a recent --trusted-checkpoint avoids"
@@ -157,10 +159,11 @@ class LightClient:
 
     def _prove_ancestor(self, epoch: int, state: ChainState) -> tuple[bytes, list[bytes]]:
         """Return the hash of `epoch` in the history of `state`, and the inner nodes above it."""
-        nodes = {hash_bytes(node): node for node in self._source.read_history_path(epoch)}
-        try:
+        for _ in range(PROOF_ATTEMPT_COUNT):
+            nodes = {hash_bytes(node): node for node in self._source.read_history_path(epoch)}
             query = state.history_peaks, state.epoch + 1, epoch, nodes.__getitem__
-            return find_leaf(*query), read_leaf_path(*query)
-        except KeyError:
-            self._read_known_epoch(state.epoch, state.block_hash)  # Raises if the proof is from another history.
-            raise ChainError(epoch, f"the proof that it precedes epoch {state.epoch} is invalid") from None
+            with contextlib.suppress(KeyError):
+                return find_leaf(*query), read_leaf_path(*query)
+            # This raises if the proof is from another history, and waits for a source that is catching up.
+            self._read_known_epoch(state.epoch, state.block_hash)
+        raise ChainError(epoch, f"the proof that it precedes epoch {state.epoch} is invalid")

@@ -25,7 +25,12 @@ from loom_mesh.cli.data_copies import read_stored_state, verify_data_copies
 from loom_mesh.cli.data_locations import read_data_locations
 from loom_mesh.cli.forecast import estimate_run
 from loom_mesh.cli.formatting import describe_error, escape_text, format_bytes, format_duration
-from loom_mesh.cli.invitation_line import add_invitation_options, read_invitation, redeem_invitation
+from loom_mesh.cli.invitation_line import (
+    add_invitation_options,
+    omit_deleted_inputs,
+    read_invitation,
+    redeem_invitation,
+)
 from loom_mesh.cli.node_files import (
     PeerList,
     RunFiles,
@@ -99,6 +104,7 @@ class Doctor:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self._arguments = arguments
         self._directory = DataDirectory(arguments.data_directory.absolute())
+        omit_deleted_inputs(arguments, self._directory)
         self._invitation = read_invitation(arguments, self._directory)
         self._device: str | None = None
         self._key: NodeKey | None = None

@@ -2,6 +2,7 @@
 
 import argparse
 
+from loom_mesh.api.remote_node import RemoteNode
 from loom_mesh.audit.run_readers import RecentReader
 from loom_mesh.cli.formatting import create_progress_bar, print_fields
 from loom_mesh.cli.options import add_replay_options, parse_count, parse_index
@@ -34,8 +35,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         worker_count = select_replay_workers(reader, arguments, 1)
         options = create_replay_options(arguments, worker_count)
         merging_epoch = reader.find_merging_epoch(epoch, group) if isinstance(reader, RecentReader) else epoch
-        if reader.trusted_checkpoint:  # The replay of an earlier release binds only the block's parent to it.
-            reader.verify_epoch(merging_epoch)
+        # The replay of an earlier release reads the block again, and binds only its parent to the checkpoint.
+        entry = reader.verify_epoch(merging_epoch) if reader.trusted_checkpoint else None
+        if entry and isinstance(reader.source, RemoteNode):
+            reader.source.verified_entries[merging_epoch] = entry.encoded_entry
         replayed = reader.replay_update(merging_epoch, group, options, worker_count, create_progress_bar)
     omission = f" was omitted; its residual passes into epoch {merging_epoch}, which" * (merging_epoch != epoch)
     text = f"epoch {epoch}, group {group}{omission} replays bit-exactly"

@@ -102,10 +102,10 @@ def _request_final_loss(url: str | None, directory: DataDirectory, epoch: int) -
 
 
 def _poll_statuses(arguments: argparse.Namespace) -> Iterator[NodeStatus]:
-    """Only the first request must succeed, so that a restart of the node does not end the command."""
+    """Only the first request must succeed, so that a restart or an upgrade does not end the command."""
     directory, has_answered = DataDirectory(arguments.data_directory), True
     yield (status := fetch_status(arguments.url, directory))
-    while status.phase != "finished":
+    while status.phase != "finished" or status.awaits_successor:
         time.sleep(POLL_INTERVAL_SECONDS)
         try:
             yield (status := fetch_status(arguments.url, directory))

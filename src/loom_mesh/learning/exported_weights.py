@@ -98,9 +98,11 @@ class WeightsSource:
         while offset < file_size:
             start_time = time.monotonic()
             with partial_path.open("ab") as target:
-                target.write(read_range(offset, length).content)
-            offset, seconds = offset + length, time.monotonic() - start_time
-            yield seconds * max(0, file_size - offset) / length
+                byte_count = target.write(read_range(offset, length).content)  # A mirror may shorten a range.
+            if not byte_count:  # The file ends early, so its hash differs.
+                break
+            offset, seconds = offset + byte_count, time.monotonic() - start_time
+            yield seconds * max(0, file_size - offset) / byte_count
             length = min(2 * length if seconds < _RANGE_SECONDS else max(length // 2, _MIN_RANGE_BYTES), _RANGE_BYTES)
         try:
             self._verify_file(store, partial_path).replace(path)

@@ -94,7 +94,8 @@ async def _serve_clients(
     def check_losses() -> None:
         loss_check = LossCheck(follower.sources, follower.old_weights)
         while not follower.stop_requested.wait(_STATUS_INTERVAL_SECONDS):
-            if status.is_caught_up and (tip := loss_check.fetch_claimed_tip(status.training)):
+            adoption_epoch = follower.tip.state.controls.adoption_epoch
+            if status.is_caught_up and (tip := loss_check.fetch_claimed_tip(status.training, adoption_epoch)):
                 asyncio.run_coroutine_threadsafe(monitor.evaluate_old_tip(tip), event_loop).result()
                 del tip
 

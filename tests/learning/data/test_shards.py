@@ -608,3 +608,11 @@ def test_slow_first_mirror_does_not_delay_the_initial_weights(mirror, config, mo
     config = msgspec.structs.replace(config, location=slow_url, mirrors=(mirror.url,))
     exported_weights.load_exported_weights(model, config, hash_weights_file(path))
     assert sum(slow_lengths) < path.stat().st_size / 2
+
+
+def test_initial_weights_download_from_a_mirror_that_shortens_ranges(mirror):
+    model, path = MODEL_PRESETS["tiny"], mirror.data_directory / "model.safetensors"
+    write_weights_file(split_llama_tensors(model, weights := initialize_weights(model, 0)), path)
+    mirror.transform_response = lambda status, headers, body: (status, headers, body[:5000])
+    config = DataConfig("shards", mirror.url)
+    np.testing.assert_equal(exported_weights.load_exported_weights(model, config, hash_weights_file(path)), weights)

@@ -169,15 +169,18 @@ const fetchJson = async (path) => (await fetchResponse(path)).json();
 
 let responseTime = null;
 
-function showStaleWarning() {
+function showStaleWarning(error, status) {
   const age = responseTime ? ` The data below is stale: it is from ${responseTime.toLocaleTimeString()}.` : "";
-  setContent("stale", `The node does not answer.${age}`);
+  const cause = error?.cause ? `The request failed: ${error.message}.` : "The node does not answer.";
+  setContent("stale", cause + (status?.stall_reason ? ` Stalled: ${status.stall_reason}.` : "") + age);
 }
 
 async function refreshDashboard() {
   const warningTimer = setTimeout(showStaleWarning, STALE_WARNING_MILLISECONDS);
+  const [statusResult, overviewResult] = await Promise.allSettled(["v1/status", "v1/overview"].map(fetchJson));
+  const [status, overview] = [statusResult.value, overviewResult.value];
   try {
-    const [status, overview] = await Promise.all(["v1/status", "v1/overview"].map(fetchJson));
+    if (!(status && overview)) throw statusResult.reason ?? overviewResult.reason;
     responseTime = new Date();
     setContent("stale");
     renderStatus(status, overview);
@@ -186,7 +189,7 @@ async function refreshDashboard() {
     if (!document.hidden) renderLosses(await fetchJson("v1/losses"));
   } catch (error) {
     console.warn(error);
-    showStaleWarning();
+    showStaleWarning(error, status);
   }
   clearTimeout(warningTimer);
   setTimeout(refreshDashboard, POLL_INTERVAL_MILLISECONDS);
