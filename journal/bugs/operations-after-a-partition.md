@@ -26,6 +26,6 @@ Two other seeds were worse after the change, since it redrew their views. One of
 
 **Cost.** Joins and credit wait for the end of the slow epochs, and then fill a few bodies. During a mass absence, a node whose heartbeats are all suppressed has only the draw and the attendances to cancel its misses.
 
-**What failed.** Deferring at the relays alone stops little: an operation that one relay forwards reaches all nodes through the announcements to backups.
+Reports of late groups do not wait, although they were up to nine pushes per node and epoch there: they shrink the tasks, which shortens the epochs.
 
 **Tests.** `tests/membership/test_mass_misses.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A third more receipts among 8 trusted nodes, and 2.7 times as many among 16. The time of 24 epochs changed by under 2% (simulated).
 
-**Tests.** `test_trusted_mesh_credits_every_task_within_five_epochs` in `tests/membership/test_simulated_credit.py`. Its case with short tasks is an expected failure.
+**Tests.** `test_trusted_mesh_credits_every_task_within_five_epochs` in `tests/membership/test_simulated_credit.py`. `test_trusted_mesh_credits_short_tasks_within_five_epochs` is an expected failure.

@@ -191,3 +191,13 @@ def test_presence_from_before_a_departure_gets_no_longer_validity():
     chain.append_block(chain.create_departure(3))
     append_blocks(chain, RECENT_EPOCH_COUNT - 1)
     assert not chain.is_accepted(presence)
+
+
+def test_state_forgets_a_key_that_never_returns(request):
+    chain = create_chain_with_open_credit(8, task_count=1)
+    key_hash = chain.append_block(chain.create_departure(3), is_empty=True).get_key_hash(3)
+    for _ in range(4 * EXPIRY_EPOCHS):
+        chain.append_block(is_empty=True)
+    reason = "its owner may still prove its tasks, and no store besides the state keeps them"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert not any(iterate_owned_tasks(chain.state, key_hash))

@@ -13,10 +13,11 @@ from loom_mesh.chain.records import Attendance, Equivocation, Kind, PaceDeclarat
 from loom_mesh.chain.relay_tree import RelayTree
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.membership.gossip import OperationGossip
-from loom_mesh.membership.pool import OperationPool
+from loom_mesh.membership.pool import SHORT_OPERATION_BYTES, OperationPool
 from loom_mesh.membership.quotas import GUARANTEED_SHARE, TOTAL_QUOTA
 from loom_mesh.membership.routine_rate import READINESS_SHARE, TARGET_SHARE, RoutineRate, compute_routine_weight
 from loom_mesh.network.interface import Priority
+from loom_mesh.network.messages import OPERATION_ID_BYTES, OperationAnnouncement, OperationRequest
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
@@ -266,3 +267,21 @@ def test_attendance_keeps_its_priority_after_a_body_of_other_operations(monkeypa
     for item in (*[presence] * 16, attendance):
         gossip._push_operation(dataclasses.replace(item, holders=set()), [1, 2])
     assert priorities[-2:] == [Priority.GOSSIP, Priority.CONTROL]
+
+
+def test_node_requests_about_one_body_of_announced_operations_per_epoch(monkeypatch):
+    simulation = start_mesh(training_seconds=60)
+    core, requested_ids = get_core(simulation, find_leaf(simulation)[0]), set()
+    gossip, send_message = core.membership._gossip, core.services.outbox.send_message
+
+    def record_request(receivers, message, *arguments, **options):
+        requested_ids.update(message.operation_ids if isinstance(message, OperationRequest) else ())
+        send_message(receivers, message, *arguments, **options)
+
+    monkeypatch.setattr(gossip._outbox, "send_message", record_request)
+    for source in gossip._get_neighbors().sources:
+        ids = tuple(bytes([source, index]).ljust(OPERATION_ID_BYTES) for index in range(16))
+        gossip.handle_announcement(source, OperationAnnouncement(ids))
+    core.apply_effects()
+    simulation.advance_time(5)
+    assert 0 < len(requested_ids) <= core.local.plan.body_bytes / SHORT_OPERATION_BYTES

@@ -235,18 +235,24 @@ def test_tasks_before_a_crash_do_not_expire_while_their_owner_loses_every_draw(m
     assert_merged_tasks_are_credited(simulation, simulation.hosts[:1], last_epoch)
 
 
-@pytest.mark.parametrize(
-    ("node_count", "training_seconds"), [(10, 10), pytest.param(16, 10, marks=pytest.mark.slow), (8, 0.5)]
-)
-def test_trusted_mesh_credits_every_task_within_five_epochs(request, node_count, training_seconds):
-    mesh_settings = {"max_hostile_fraction": 0, "era_epochs": 256}
-    simulation = Simulation(
-        create_small_config(mesh_settings, node_count=node_count, training_seconds=training_seconds)
-    )
+def is_trusted_credit_prompt(**settings):
+    simulation = Simulation(create_small_config({"max_hostile_fraction": 0, "era_epochs": 256}, **settings))
     assert simulation.run_to_epoch(24)
-    if training_seconds < 1:
-        reason = "a few receipts take four epochs if the network paces them"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    for epoch in range(1, 20):
-        credited = set(iterate_credited_updates(simulation.monitor.chain[epoch + 5].state))
-        assert {(epoch, node_id) for node_id in range(node_count)} <= credited
+    return all(
+        {(epoch, host.index) for host in simulation.hosts}
+        <= set(iterate_credited_updates(simulation.monitor.chain[epoch + 5].state))
+        for epoch in range(1, 20)
+    )
+
+
+@pytest.mark.parametrize("node_count", [10, pytest.param(16, marks=pytest.mark.slow)])
+def test_trusted_mesh_credits_every_task_within_five_epochs(node_count):
+    assert is_trusted_credit_prompt(node_count=node_count, training_seconds=10)
+
+
+@pytest.mark.slow
+def test_trusted_mesh_credits_short_tasks_within_five_epochs(request):
+    is_prompt = all(is_trusted_credit_prompt(node_count=10, training_seconds=0.5, seed=seed) for seed in range(5))
+    reason = "a few receipts take four epochs if the network paces them"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert is_prompt

@@ -62,8 +62,8 @@ def drop_weight_chunks(monkeypatch, core):
     monkeypatch.setattr(core.router, "route_message", filter_message)
 
 
-@pytest.mark.slow
-def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
+def count_max_received_joins(monkeypatch):
+    """Return the most that one node receives in one epoch while 32 newcomers wait."""
     join_counts, handle_message = Counter(), Membership.handle_message
 
     def count_joins(membership, sender_key, message):
@@ -76,8 +76,22 @@ def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
     for _ in range(32):
         simulation.admit_host()
     assert simulation.run_until(lambda: len(simulation.monitor.latest_state.registry) >= 48)
-    assert 0 < max(join_counts.values()) <= 24
     assert simulation.monitor.records.violations == []
+    return max(join_counts.values())
+
+
+@pytest.mark.slow
+def test_waiting_joiners_do_not_converge_on_one_node(monkeypatch):
+    assert 0 < count_max_received_joins(monkeypatch) <= 24
+
+
+@pytest.mark.slow
+def test_waiting_joiners_cost_no_node_more_than_two_bodies(monkeypatch, request):
+    """A body holds five joins."""
+    join_count = count_max_received_joins(monkeypatch)
+    reason = "relays forward other joins than the leader names, since no joiner can see how many wait"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert join_count <= 10
 
 
 @pytest.mark.slow
