@@ -45,6 +45,9 @@ class ModelledGossip(OperationGossip):
         outbox, self._mesh = mesh.network.outboxes[node], mesh
         super().__init__(outbox, local, mesh.broadcasts[node], lambda: self._local.state, random.Random(node))
 
+    def is_congested(self):
+        return False
+
     def _get_pending(self):
         return SimpleNamespace(operation_ids=self._mesh.pending_ids)
 
