@@ -14,6 +14,9 @@ Clients fetch them from `/v1/late-proofs` and verify them, as for a finished run
 | End the run only after all credit is settled | Every upgrade would pause the training for a period, and absent members would still prove later |
 | Apply all proofs to each requested state | Thousands of signatures per request. They are applied once, to the initial state |
 
-**Cost.** Until blocks hold those proofs, a node that lacks one reports less than another, as it did for the ended run. An observer of the successor shows only the chain's credit.
+An independent tester found that a proof after the successor's own end then changed its earlier epochs too, so no range held that credit. Such a proof now counts only in the last epoch.
+
+**Cost.** Until blocks hold those proofs, a node that lacks one reports less than another, as it did for the ended run. An observer of the successor shows only the chain's credit,
+and so does the ended run when a successor's node serves it.
 
 **Test.** `test_credit_does_not_fall_in_a_successor_whose_genesis_lacks_late_proofs`.

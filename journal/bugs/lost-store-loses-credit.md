@@ -18,6 +18,9 @@ After the loss, a node that ran a task equals one that did not, unless something
 of its row, so one failed or hostile holder costs only the last task of a row. A holder stores the proofs with its next transaction, and drops them once they are credited.
 A leaver passes on those of absent owners. A finished run has no registrations, so there the holders add their proofs 16 epochs after the end. In a successor they read them from the retired store.
 
+An independent tester then damaged a database. The node kept its vote log, needed no nonce, and lost the credit. A holder now also submits a proof once two visits have found its owner present without one,
+or at epoch 64 of a successor. Like an owner's proof, it then has slots that need no draw.
+
 **Cost.** One datagram of about 125 bytes per task, sent and on average received: 0.3% of the stand-in's cap (calculated). The budget can refuse it, and the next one then covers that task.
 
 **Limits.** A proof that has not left the machine at the crash is lost; that took 1.2 s on the stand-in's uplink (simulated). So is one whose holder has lost its store too, or stays away.

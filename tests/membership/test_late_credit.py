@@ -161,7 +161,7 @@ def list_non_collectors(simulation):
 
 
 def test_leaver_of_a_successor_does_not_wait_for_its_turn_and_stays_until_its_proof_is_final(monkeypatch):
-    monkeypatch.setattr(machine.Membership, "_is_drawn_as_sender", lambda self, sender_count: sender_count <= 2)
+    monkeypatch.setattr(machine.Membership, "_is_drawn_as_sender", lambda self, state, sender_count: sender_count <= 2)
     old = start_simulation()
     assert old.run_to_epoch(10)
     last_epoch = old.monitor.latest_state.epoch
@@ -208,6 +208,23 @@ def test_credit_does_not_fall_in_a_successor_whose_genesis_lacks_late_proofs(mon
 
     assert simulation.run_until(is_credit_complete, 60)
     assert reader.read_credits(0)[owner.index].credit == task_count
+
+
+def test_proof_after_the_end_of_a_successor_changes_none_of_its_earlier_epochs(monkeypatch):
+    old = start_simulation()
+    (task_count,) = crash_hosts(old, [old.hosts[5]])
+    assert old.run_to_epoch(16)
+    old.start_process(old.hosts[5])
+    simulation = migrate_simulation(monkeypatch, old)
+    simulation.stop_process(owner := simulation.hosts[5])
+    assert simulation.run_to_epoch(4)
+    submit_change(simulation, ChangeTraining(final_epoch=18, is_paused=False))
+    core = simulation.hosts[0].process.core
+    assert simulation.run_until(lambda: core.tip.state.is_finished)
+    credit = NodeReader(core).read_credits(3)[5].credit
+    simulation.start_process(owner)
+    assert simulation.run_until(lambda: read_credit(simulation.hosts[0], owner) >= task_count, 300)
+    assert NodeReader(core).read_credits(3)[5].credit == credit < task_count
 
 
 @pytest.mark.parametrize("is_migrated", [False, True])

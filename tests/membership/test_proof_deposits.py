@@ -3,9 +3,10 @@
 import pytest
 
 from loom_mesh.chain.credit_status import iterate_credited_updates
-from loom_mesh.chain.records import LateProof
+from loom_mesh.chain.records import ChangeTraining, LateProof
 from loom_mesh.membership import machine
 from loom_mesh.membership.proof_deposits import MAX_DEPOSITS_PER_OWNER, ProofDeposits
+from loom_mesh.node import services
 from loom_mesh.node.deposit_exchange import DepositExchange
 from tests.membership.test_late_credit import (
     count_tasks,
@@ -13,6 +14,7 @@ from tests.membership.test_late_credit import (
     read_credit,
     start_simulation,
 )
+from tests.node.test_status_reporter import submit_change
 
 
 def crash_hosts(simulation, hosts):
@@ -55,13 +57,32 @@ def test_node_that_returns_without_its_store_gets_all_credit():
 
 
 def test_holder_needs_no_draw_and_keeps_deposits_across_a_restart(monkeypatch):
-    monkeypatch.setattr(machine.Membership, "_is_drawn_as_sender", lambda self, sender_count: sender_count <= 2)
+    monkeypatch.setattr(machine.Membership, "_is_drawn_as_sender", lambda self, state, sender_count: sender_count <= 2)
     simulation = start_simulation()
     (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[0]])
     assert simulation.run_to_epoch(34)
     for host in list_holders(simulation, owner):
         simulation.restart_process(host, "intact")
     assert_return_restores_credit(simulation, owner, task_count)
+
+
+@pytest.mark.slow
+def test_node_that_keeps_only_its_vote_log_gets_all_credit_without_a_routine_draw(monkeypatch):
+    is_admitted = machine.Membership._is_admitted
+    monkeypatch.setattr(
+        machine.Membership,
+        "_is_admitted",
+        lambda self, state, item: not isinstance(item, LateProof) and is_admitted(self, state, item),
+    )
+    simulation = start_simulation()
+    (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[0]])
+    submit_change(simulation, ChangeTraining(is_paused=True))  # Each further open task would restart the visits.
+    assert simulation.run_to_epoch(20)
+    monkeypatch.setattr(services, "read_membership_log", lambda _: machine.MembershipLog())
+    simulation.start_process(owner)
+    owner.process.core.cancel_jobs()
+    assert simulation.run_to_epoch(100) and not simulation.monitor.latest_state.accounts[0].nonce
+    assert set(range(1, task_count + 1)) <= list_credited_epochs(simulation, owner)
 
 
 def test_leaving_holders_pass_the_deposits_on():

@@ -125,7 +125,12 @@ class LiveReader:
         if not (has_inherited_tasks(state) and (proofs := self.archive.read_late_proofs())):
             return state
         if (cached := self._inherited_credit) is None or cached[0] != proofs:
-            cached = self._inherited_credit = proofs, InheritedCredit(self.rules, proofs)
+            read_state = self.read_state if isinstance(self.archive, Archive) else self.verify_state
+            latest = read_state(max(state.epoch, self.archive.read_latest_epoch()))
+            # The proofs that no block of a finished run holds count only in its last epoch.
+            end_proofs = set(self.rules.apply_late_proofs(latest, proofs)[1] if latest.is_finished else ())
+            credit = InheritedCredit(self.rules, (proof for proof in proofs if proof not in end_proofs))
+            cached = self._inherited_credit = proofs, credit
         return cached[1].add_credit(state)
 
     def create_checkpoint_builder(self, options: ReplayOptions) -> ArchiveCheckpointBuilder:

@@ -1,14 +1,15 @@
 """A lost store takes the results with it, so each node deposits the proof of every task with a neighbor.
 
 A proof verifies itself and credits only its owner, so neither side trusts the other. The holder submits it only if the
-owner registers with a new recovery nonce. See journal/bugs/lost-store-loses-credit.md.
+owner registers with a new recovery nonce, or stays present without a proof.
+See journal/bugs/lost-store-loses-credit.md.
 """
 
 from collections.abc import Iterable, Iterator
 
 from loom_mesh.chain.credit import MAX_OMITTED_EPOCHS, list_creditable_epochs
-from loom_mesh.chain.open_credit import CURRENT_RUN, iterate_owned_tasks
-from loom_mesh.chain.records import LateProof, Record
+from loom_mesh.chain.open_credit import CURRENT_RUN, get_visit_count, iterate_owned_tasks
+from loom_mesh.chain.records import LateProof, OpenTasks, Record
 from loom_mesh.chain.result_proofs import remove_proved_tasks
 from loom_mesh.chain.state import ChainState
 
@@ -16,6 +17,8 @@ HOLDER_COUNT = 2  # They alternate. A proof covers the earlier tasks of its row,
 MAX_OWNER_COUNT = 64  # Those that never return accumulate, so the earliest is dropped.
 MAX_DEPOSITS_PER_OWNER = 96  # More than the open tasks of a member that trains behind.
 OWNERS_PER_EPOCH = 8  # In a successor, the owners prove their inherited tasks first, at this rate or faster.
+OVERDUE_VISIT_COUNT = 2  # At least 32 blocks before the tasks expire.
+OVERDUE_INHERITED_EPOCH = 64
 
 
 class Deposit(Record, frozen=True):
@@ -35,6 +38,13 @@ def _list_open_tasks(state: ChainState, key_hash: bytes) -> set[tuple[int, int]]
     for period in state.credit_periods:
         tasks.update((period.group, epoch) for epoch in list_creditable_epochs(state, period, node_id))
     return tasks
+
+
+def _is_overdue(state: ChainState, row: OpenTasks, key_hash: bytes) -> bool:
+    """A damaged store can keep its vote log. Visits count how long the owner of a current row has been present."""
+    if row.run_prefix == CURRENT_RUN:
+        return get_visit_count(row, key_hash) >= OVERDUE_VISIT_COUNT
+    return state.epoch >= OVERDUE_INHERITED_EPOCH and state.find_account_id(key_hash) in state.registry
 
 
 def _iterate_covering_proofs(state: ChainState, deposits: Iterable[Deposit]) -> Iterator[LateProof]:
@@ -76,15 +86,24 @@ class ProofDeposits:
                 del self._deposits[key_hash]
 
     def select_due_proofs(self, state: ChainState) -> list[LateProof]:
-        """Return those of the owners that have lost a vote log since their deposit."""
+        """Return those of the owners that have lost a vote log since their deposit, or that prove nothing."""
         proofs: list[LateProof] = []
         for key_hash, deposits in self._deposits.items():
-            nonce = _get_nonce(state, key_hash)
-            due = [item for item in deposits.values() if nonce not in (b"", item.nonce)]
-            if due and state.epoch < len(state.registry) // OWNERS_PER_EPOCH:
-                rows = (item for item in iterate_owned_tasks(state, key_hash) if item[0].run_prefix != CURRENT_RUN)
-                inherited = {(row.group, epoch) for row, epochs in rows for epoch in epochs}
-                due = [item for item in due if (item.proof.group, item.proof.epoch) not in inherited]
+            nonce, rows = _get_nonce(state, key_hash), list(iterate_owned_tasks(state, key_hash))
+            # Of each task in the table, whether it is due without a new nonce.
+            is_overdue = {
+                (row.group, epoch): _is_overdue(state, row, key_hash) for row, epochs in rows for epoch in epochs
+            }
+            inherited = {
+                (row.group, epoch) for row, epochs in rows if row.run_prefix != CURRENT_RUN for epoch in epochs
+            }
+            waiting = inherited if state.epoch < len(state.registry) // OWNERS_PER_EPOCH else set()
+            due = (
+                item
+                for proof, item in deposits.items()
+                if (task := (proof.group, proof.epoch)) not in waiting
+                and (nonce not in (b"", item.nonce) or is_overdue.get(task))
+            )
             proofs += _iterate_covering_proofs(state, due)
         return proofs
 
