@@ -11,6 +11,10 @@ A member that trained behind claimed nothing until it had finished the whole per
 That gives 39 for the oldest task (calculated). The rest had a failed view or collector. A member that is behind claims its finished tasks for the first receipt, so only the tasks that it finishes later wait for the late attempt.
 A receipt that completes two members keeps the priority of a first one, although it now adds fewer updates.
 
+**Measured.** 128 simulated nodes in two groups, with these periods and the benchmark's churn, ran 100 blocks (one seed). Of the tasks of running honest founders, 588 of 4,936 waited over 39 epochs before, and 2 of 4,939 after.
+The wait counts from the task's epoch, or from its end if it was late. The first receipt had omitted the member of those two. All 113 running honest nodes were registered at the end, before and after.
+Receipts and proofs took 1,493 bytes before and 2,441 after, partly because more periods ended within the run. No real run has lasted long enough to measure the delay.
+
 **Cost.** 15% more receipts, and four bytes for each late member in a first receipt: about 170 bytes of a mean body of 2,300 (calculated). Full bodies do not grow. A collector gets up to 20 claims per epoch instead of 16.
 
 **Members that finish in time and never count** lose no credit. In that run, 574 members of 14 groups finished the era's last task in time, and the first receipts listed 552. Of the others, 17 were hostile,

@@ -21,7 +21,9 @@ The mesh did not recover. Operations were one of several causes.
   Joins, returns, receipts, proofs, profiles and evidence of false results wait at their authors and at the first relay. They [stay valid](joins-expire.md), and the estimate of the usual epoch follows a lasting change within seven.
 - A node requests at most about one body per epoch, and a third while it is congested.
 
-**Measured.** 240 simulated nodes have too few suspects to show the flood, and collapse for other reasons with and without the change. After a partition of 22% and an epoch of 138 s, one seed had epochs of 80 and 87 s before, and 54 and 48 s after.
+**Measured.** In a second real run, with other fixes too, a mean window of block 24 received 4.5 kB of operations instead of 7.3, and the bodies of blocks 22 to 25 had 1.7 kB. Receipts waited through all four.
+
+240 simulated nodes have too few suspects to show the flood, and collapse for other reasons with and without the change. After a partition of 22% and an epoch of 138 s, one seed had epochs of 80 and 87 s before, and 54 and 48 s after.
 Two other seeds were worse after the change, since it redrew their views. One of those collapsed equally when the change was switched off after its first failed block.
 
 **Cost.** Joins and credit wait for the end of the slow epochs, and then fill a few bodies. During a mass absence, a node whose heartbeats are all suppressed has only the draw and the attendances to cancel its misses.
