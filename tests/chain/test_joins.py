@@ -93,5 +93,8 @@ def test_owner_of_an_expired_account_returns_although_it_still_has_its_ticket(ch
     ticket = create_ticket(run_id, chain.admission_key, chain.create_join("joiner").identity, 0, run_id)
     expired = ExpiredAccount(hash_public_key(key.public_key), 7, False)
     chain.state = replace(chain.state, expired_accounts={expired.key_hash[0]: (expired,)})
-    local, applicant = SimpleNamespace(key=key, run_id=run_id), Applicant("joiner", ticket, Profile())
+    local, applicant = (
+        SimpleNamespace(key=key, run_id=run_id, state=chain.state),
+        Applicant("joiner", ticket, Profile()),
+    )
     assert chain.append_block(create_registration(local, chain.state, applicant, b"", -1).operation).credits[-1] == 7

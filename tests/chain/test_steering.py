@@ -175,12 +175,14 @@ def test_adoption_needs_a_restore_point_and_a_quorum_of_holders_besides_the_host
 @pytest.mark.parametrize("has_new_signers", [True, False])
 def test_new_steering_keys_withdraw_the_changes_that_the_old_ones_scheduled(chain, has_new_signers):
     old_authority, new_key = chain.state.authority, chain.create_key("new").public_key
-    chain.append_block(create_steering(chain, old_authority, epoch=6))
+    scheduled = replace(old_authority, steering_keys=(chain.create_key("scheduled").public_key,))
+    chain.append_block(create_steering(chain, scheduled, epoch=6))
     new_authority = Authority(new_key, (new_key,) if has_new_signers else old_authority.steering_keys, 1)
     chain.append_block(create_steering(chain, new_authority))
     for _ in range(6):
         chain.append_block()
-    assert chain.state.authority == (new_authority if has_new_signers else old_authority)
+    assert chain.state.authority.steering_keys == (new_authority if has_new_signers else scheduled).steering_keys
+    assert chain.state.authority.admission_key == new_key
 
 
 def finish_run(chain, changes):
