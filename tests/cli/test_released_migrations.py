@@ -316,3 +316,15 @@ def test_registry_of_release_0_2_0_trains_on_with_its_credit_and_bans(read_outpu
         assert accounts[key][1] == is_banned and (key in active_keys or accounts[key][0] == credit)
     read_output("verify --device numpy --workers 1 node5")
     read_output(f"verify --device numpy --model export node0 --run-id {genesis.predecessor.run_id.hex()}")
+
+
+@pytest.mark.parametrize("run_name", ["protocol_2", "protocol_3"], indirect=True)
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_successor_inherits_the_retired_admission_key_of_the_genesis(run_name, monkeypatch, is_rotated):
+    with open_stored_run(get_directory("node0")) as reader:
+        state, first_key = reader.verify_state(1), reader.genesis.admission_key
+        key = reader.genesis.members[0].identity.public_key if is_rotated else first_key
+        state = replace(state, authority=replace(state.authority, admission_key=key))
+        monkeypatch.setattr(reader, "verify_state", lambda _: state)
+        authority = create_inheritance_source(reader).derive_inheritance(1).state.authority
+    assert (authority.admission_key, authority.retired_keys) == (key, (first_key,) * is_rotated)

@@ -8,6 +8,8 @@ import msgspec
 
 from loom_mesh.audit.live_reader import LiveReader
 from loom_mesh.chain.genesis import Predecessor
+from loom_mesh.chain.records import Authority
+from loom_mesh.chain.steering import rotate_keys
 from loom_mesh.crypto.blob_tree import read_chunks
 from loom_mesh.learning.checkpoint import resize_forecasts
 from loom_mesh.learning.interface import Checkpoint
@@ -23,6 +25,12 @@ Reader = TypeVar("Reader", bound=Genesis4Reader | Genesis5Reader | LiveReader)
 def convert_record(frozen: Any, live_type: type[Value]) -> Value:
     """The live type must decode the frozen type's encoding."""
     return msgspec.msgpack.decode(msgspec.msgpack.encode(frozen), type=live_type)
+
+
+def convert_authority(frozen: Any, first_admission_key: bytes) -> Authority:
+    """A frozen state lists no retired keys. Only the genesis has one that every node knows, whatever it has pruned."""
+    first = Authority(first_admission_key, (first_admission_key,), 1)
+    return rotate_keys(first, convert_record(frozen, Authority))
 
 
 class ArchiveSource(Generic[Reader]):

@@ -10,7 +10,6 @@ from loom_mesh.chain.epoch_records import TrainingControls
 from loom_mesh.chain.genesis import AuditAlarms, InheritedState, Member, Predecessor
 from loom_mesh.chain.records import (
     AdoptWeights,
-    Authority,
     ExpiredAccount,
     Identity,
     LateProof,
@@ -20,7 +19,7 @@ from loom_mesh.chain.records import (
 )
 from loom_mesh.crypto.hashing import DIGEST_BYTES
 from loom_mesh.errors import ChainError
-from loom_mesh.migration.archive_source import ArchiveSource, convert_record
+from loom_mesh.migration.archive_source import ArchiveSource, convert_authority, convert_record
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.successor import (
     create_registry_member,
@@ -104,7 +103,7 @@ class Genesis4Source(ArchiveSource[Genesis4Reader]):
         controls = [replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments]
         pending_steering = convert_record(state.pending_steering, tuple[Steering, ...])
         return InheritedState(
-            authority=convert_record(state.authority, Authority),
+            authority=convert_authority(state.authority, self._reader.genesis.admission_key),
             controls=convert_record(controls, tuple[TrainingControls, ...]),
             steering_count=state.steering_count,
             pending_steering=reschedule_steering(pending_steering, state.epoch),

@@ -9,7 +9,7 @@ from loom_mesh.chain.config import RunConfig
 from loom_mesh.chain.epoch_records import TrainingControls
 from loom_mesh.chain.genesis import AuditAlarms, InheritedState, Member, Predecessor
 from loom_mesh.crypto.hashing import DIGEST_BYTES
-from loom_mesh.migration.archive_source import ArchiveSource, convert_record
+from loom_mesh.migration.archive_source import ArchiveSource, convert_authority, convert_record
 from loom_mesh.migration.interface import Inheritance
 from loom_mesh.migration.successor import (
     create_registry_member,
@@ -39,7 +39,7 @@ def inherit_genesis_5(genesis: Genesis, state: ChainState, late_proofs: Sequence
         block_hash=state.block_hash,
         weights_root=bytes(DIGEST_BYTES),
         accounts=convert_record(list_all_accounts(state), tuple[records.ExpiredAccount, ...]),
-        state=_convert_state(genesis.run_id, state),
+        state=_convert_state(genesis, state),
         earlier_run_ids=genesis.ancestor_run_ids,
         earlier_epochs=(earlier.epoch, *earlier.earlier_epochs) if earlier else (),
         adoption=convert_record(adoption, records.AdoptWeights) if adoption else None,
@@ -62,11 +62,11 @@ def inherit_genesis_5(genesis: Genesis, state: ChainState, late_proofs: Sequence
     )
 
 
-def _convert_state(run_id: bytes, state: ChainState) -> InheritedState:
+def _convert_state(genesis: Genesis, state: ChainState) -> InheritedState:
     controls = [replace(item.controls, adoption=None, adoption_epoch=0) for item in state.assignments]
     pending_steering = convert_record(state.pending_steering, tuple[records.Steering, ...])
     return InheritedState(
-        authority=convert_record(state.authority, records.Authority),
+        authority=convert_authority(state.authority, genesis.admission_key),
         controls=convert_record(controls, tuple[TrainingControls, ...]),
         steering_count=state.steering_count,
         pending_steering=reschedule_steering(pending_steering, state.epoch),
@@ -74,7 +74,7 @@ def _convert_state(run_id: bytes, state: ChainState) -> InheritedState:
         first_sequence_index=state.assignments[0].first_sequence_index,
         merged_token_count=state.merged_token_count,
         is_finished=state.is_finished and not state.upgrade,
-        open_tasks=convert_record(collect_open_tasks(run_id, state).open_tasks, tuple[records.OpenTasks, ...]),
+        open_tasks=convert_record(collect_open_tasks(genesis.run_id, state).open_tasks, tuple[records.OpenTasks, ...]),
         used_invitations=tuple(sorted(state.used_invitations.items())),
     )
 
