@@ -25,9 +25,9 @@ class TrafficAccount(IntEnum):
     """In order of urgency."""
 
     FINALITY = auto()  # Obtains the commit certificate, which starts the next window. It needs no credit.
-    DECISION = auto()  # What ends an epoch: leaders' views, commit votes, the first timeouts and the default block.
+    DECISION = auto()  # What ends an epoch: the proposals, votes and certificates of all views.
     RELAYING = auto()  # Copies of other nodes' proposals and certificates. Their receivers have further sources.
-    CONSENSUS = auto()  # The views of later rounds, attestations and heartbeats.
+    CONSENSUS = auto()  # Attestations and heartbeats.
     TRANSPORT = auto()  # The endpoint's own datagrams.
     POLLING = auto()
     MEMBERSHIP = auto()  # Operations, claims of credit, and queries about stored history.

@@ -1,4 +1,4 @@
-"""The urgency of each message of consensus. A window that fills sheds retries first, and then later rounds."""
+"""The urgency of each message of consensus. A window that fills sheds retries first, and then heartbeats."""
 
 from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
@@ -16,20 +16,13 @@ from loom_mesh.network.messages import (
 )
 
 
-def _get_view_account(view: int) -> TrafficAccount:
-    """A refused view costs more than its votes, because the window then lasts until the default block."""
-    return TrafficAccount.DECISION if view <= VIEWS_PER_ROUND else TrafficAccount.CONSENSUS
-
-
 def _get_vote_account(vote: Contribution | Acknowledgement) -> TrafficAccount:
-    kind, view = vote.topic.kind, vote.topic.index
-    if kind == Kind.TIMEOUT:
-        return _get_view_account(view + 1)  # It opens that view.
-    if kind == Kind.COMMIT or (kind, view) == (Kind.PREPARE, VIEWS_PER_ROUND):
-        return TrafficAccount.DECISION
-    if isinstance(vote, Acknowledgement) or vote.needs_acknowledgement:
-        return TrafficAccount.RETRY
-    return _get_view_account(view) if kind == Kind.PREPARE else TrafficAccount.CONSENSUS
+    """A refused view costs more than its votes, because the window then lasts until a later round."""
+    kind, is_retry = vote.topic.kind, isinstance(vote, Acknowledgement) or vote.needs_acknowledgement
+    if kind == Kind.HEARTBEAT:
+        return TrafficAccount.RETRY if is_retry else TrafficAccount.CONSENSUS
+    is_expendable = kind == Kind.PREPARE and vote.topic.index != VIEWS_PER_ROUND
+    return TrafficAccount.RETRY if is_retry and is_expendable else TrafficAccount.DECISION
 
 
 def get_consensus_account(message: ConsensusMessage) -> TrafficAccount:
@@ -37,13 +30,9 @@ def get_consensus_account(message: ConsensusMessage) -> TrafficAccount:
     match message:
         case Contribution() | Acknowledgement():
             return _get_vote_account(message)
-        case Proposal():
-            return _get_view_account(message.view)
-        case BlockTemplate() | ViewStatus():  # A status is as urgent as the lock that answers it.
+        case Proposal() | BlockTemplate() | ViewStatus():  # A status is as urgent as the lock that answers it.
             return TrafficAccount.DECISION
         case Certificate(topic=topic) | Announcement(topic=topic) | BroadcastRequest(topic=topic):
-            if topic.kind == Kind.PROPOSE:
-                return _get_view_account(topic.index)
             return TrafficAccount.FINALITY if topic.kind == Kind.COMMIT else TrafficAccount.DECISION
     return TrafficAccount.CONSENSUS
 

@@ -8,6 +8,7 @@ from loom_mesh.overlay.progress import Progress, ProgressMonitor
 
 QUORUM_WAIT_PERIODS = 4
 ROUND_WAIT_PERIODS = 1.5  # From a timeout certificate. See journal/bugs/full-aggregator-accepted-votes.md.
+MAX_DISPENSABLE_PERIODS = 8  # Hostile aggregators could complete only the timeouts.
 RESTART_WINDOW_COUNT = 2  # A new process may first finalize the block that it had missed.
 STALL_PERIODS = 1.8  # Beyond a usual epoch. By then, so many aggregators are full that no certificate forms.
 
@@ -43,13 +44,22 @@ class TrafficWindow:
         max_seconds = self._progress.timing.epoch_seconds + STALL_PERIODS * self._period_seconds
         return self._clock.time() > self._start_time + max_seconds
 
-    def handle_tick(self, is_stalled: bool, has_quorum: bool, certified_epoch: int, round_seconds: float) -> None:
+    def handle_tick(
+        self,
+        is_stalled: bool,
+        has_quorum: bool,
+        certified_epoch: int,
+        round_seconds: float,
+        is_dispensable: bool = False,
+    ) -> None:
         """`is_stalled`: the leaders' views have failed, or the ledger is overdue while this node cannot vote.
 
         `has_quorum`: the views of a new round are still running, so P5 allows no renewal. Their votes are
         accepted first. A renewal still follows, since the views may fail for lack of a block's data.
 
         `round_seconds`: by then, the other nodes have finalized the default block unless they need this one.
+
+        `is_dispensable`: other nodes have opened the running round, and its default block needs no data.
         """
         budget, now, epoch_seconds = self._budget, self._clock.time(), self._progress.timing.epoch_seconds
         closed_account = budget.find_closed_account() or TrafficAccount.EXCHANGE
@@ -74,6 +84,8 @@ class TrafficWindow:
         voting_time = max(self._wait_time + period_seconds, round_wait_time)
         # A restart fills its window, while the pause has renewed those of the other aggregators.
         aggregation_time = voting_time + (round_seconds if budget.window_index < RESTART_WINDOW_COUNT else 0)
+        if is_dispensable and now < self._wait_time + MAX_DISPENSABLE_PERIODS * period_seconds:
+            return
         if now >= self._wait_time + period_seconds * (QUORUM_WAIT_PERIODS if has_quorum else 1):
             self._wait_time = now if is_paused else math.inf
             budget.renew_window()
