@@ -49,7 +49,10 @@ def test_epochs_take_under_a_minute_although_the_only_honest_public_node_is_slow
     assert seconds < MAX_EPOCH_SECONDS
 
 
-def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch):
+@pytest.mark.parametrize(
+    "attempts", [(0, 1, 2), (0, 0, 0), (2, 4, 8)], ids=["one wait", "three waits", "retried round"]
+)
+def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch, attempts):
     """The latest one may withhold the lock."""
     simulation, receivers = Simulation(create_small_config(node_count=16)), []
     assert simulation.run_to_epoch(2)
@@ -59,6 +62,6 @@ def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch
         consensus.handle_message(sender, Acknowledgement(topic, 0, 0, 1))
     monkeypatch.setattr(consensus, "_select_status_receivers", lambda *_: [])
     monkeypatch.setattr(consensus, "_request_missing_messages", receivers.append)
-    for attempt in range(3):
+    for attempt in attempts:
         consensus._send_status(attempt)
     assert receivers == [[7], [3], [7]]

@@ -8,7 +8,7 @@ from loom_mesh.overlay.progress import Progress, ProgressMonitor
 
 QUORUM_WAIT_PERIODS = 4
 ROUND_WAIT_PERIODS = 1.5  # From a timeout certificate. See journal/bugs/full-aggregator-accepted-votes.md.
-MAX_DISPENSABLE_PERIODS = 8  # Hostile aggregators could complete only the timeouts.
+MAX_DISPENSABLE_PERIODS = 12  # Hostile aggregators could complete only the timeouts.
 RESTART_WINDOW_COUNT = 2  # A new process may first finalize the block that it had missed.
 STALL_PERIODS = 1.8  # Beyond a usual epoch. By then, so many aggregators are full that no certificate forms.
 
@@ -59,7 +59,7 @@ class TrafficWindow:
 
         `round_seconds`: by then, the other nodes have finalized the default block unless they need this one.
 
-        `is_dispensable`: other nodes have opened the running round, and its default block needs no data.
+        `is_dispensable`: many other nodes can aggregate the running round, and its default block needs no data.
         """
         budget, now, epoch_seconds = self._budget, self._clock.time(), self._progress.timing.epoch_seconds
         closed_account = budget.find_closed_account() or TrafficAccount.EXCHANGE
