@@ -2,6 +2,7 @@
 
 import ast
 import itertools
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -13,12 +14,15 @@ from loom_mesh.chain import transition
 from loom_mesh.chain.assignment import append_assignment
 from loom_mesh.chain.config import MeshConfig, RunConfig
 from loom_mesh.chain.epoch_records import Assignment
-from loom_mesh.chain.records import Kind
+from loom_mesh.chain.records import Certificate, Kind
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.consensus.pacemaker import Pacemaker
 from loom_mesh.consensus.vote_log import VIEWS_PER_ROUND
 from loom_mesh.network.interface import Peer
+from loom_mesh.network.messages import Contribution, Proposal
+from loom_mesh.node.message_sender import MessageSender
+from loom_mesh.overlay.broadcast import create_announcement
 from loom_mesh.testbed.adversaries.config import AdversaryConfig
 from loom_mesh.testbed.simulator.config import HOME_LINK_SETTINGS, Fault, SimulationConfig
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
@@ -28,6 +32,7 @@ from loom_mesh.testbed.simulator.timeline import convert_scenario
 CAP_NAMES = {"traffic_cap_bytes", "traffic_fraction", "usable_traffic_bytes", "window_limit_bytes"}
 EXCEEDS_CAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stalled node renews its full window")
 BENCHMARK_PATH = Path(__file__).parents[2] / "scenarios" / "benchmark-64.toml"
+MAX_EDGE_COPY_COUNTS = {"vote": 1, "report": 8, "broadcast": 2}  # For one topic.
 PROTOCOL_PACKAGES = ("audit", "chain", "consensus", "exchange", "membership", "network", "node", "overlay", "sync")
 
 
@@ -206,6 +211,40 @@ def test_mesh_merges_again_within_two_epochs_of_three_default_blocks(monkeypatch
     assert all(len(chain[epoch].entry.manifest) == len(chain[7].entry.manifest) > 0 for epoch in range(13, 18))
     assert chain[17].time - chain[12].time < 5 * (chain[10].time - chain[7].time) / 3 / 2
     assert records.violations == []
+
+
+def record_consensus_copies(monkeypatch, epoch):
+    """Return the counts of the honest nodes' copies by edge and topic, and the first votes that were refused."""
+    send_copies, copy_counts, refused_votes = MessageSender._send_copies, Counter(), []
+
+    def count_copies(sender, effect):
+        refused, message, node_id = send_copies(sender, effect), effect.message, sender._services.local.node_id
+        if isinstance(message, Contribution) and not message.needs_acknowledgement:
+            name, topic = "report" if message.level else "vote", message.topic
+        elif isinstance(message, Proposal | Certificate):
+            name, topic = "broadcast", create_announcement(message).topic
+        else:
+            return refused
+        if topic.epoch == epoch and topic.kind != Kind.HEARTBEAT:
+            receivers = set(effect.receivers).difference(refused, [node_id])
+            copy_counts.update((name, node_id, receiver, topic, getattr(message, "index", 0)) for receiver in receivers)
+            refused_votes.extend(refused if isinstance(message, Contribution) else ())
+        return refused
+
+    monkeypatch.setattr(MessageSender, "_send_copies", count_copies)
+    return copy_counts, refused_votes
+
+
+@pytest.mark.slow
+def test_large_mesh_keeps_the_cap_through_three_failed_views_without_refusing_a_vote(monkeypatch):
+    simulation = simulate_benchmark(node_count=144)
+    drop_locks(monkeypatch, VIEWS_PER_ROUND, epochs=(9,))
+    copy_counts, refused_votes = record_consensus_copies(monkeypatch, epoch=9)
+    assert simulation.run_to_epoch(10)
+    assert simulation.monitor.chain[9].entry.certificate.topic.index == VIEWS_PER_ROUND
+    assert simulation.monitor.records.violations == refused_votes == []
+    for name, max_count in MAX_EDGE_COPY_COUNTS.items():
+        assert 0 < max(count for key, count in copy_counts.items() if key[0] == name) <= max_count, name
 
 
 @pytest.mark.slow

@@ -258,3 +258,14 @@ def test_large_mesh_keeps_its_paths_through_a_stall(monkeypatch, min_node_count,
     assert simulation.run_until(lambda: endpoint._paths.is_stalled, 900)
     simulation.advance_time(20)
     assert bool(endpoint._meter.neighbor_keys) == keeps_paths
+
+
+def test_full_window_keeps_its_limit_while_other_nodes_end_the_rounds_but_not_for_good():
+    node = Node()
+    node.counters.sent_bytes = LIMIT_BYTES
+    for node.now in range(0, 12 * 42, 6):
+        node.window.handle_tick(True, True, 5, 0, is_dispensable=True)
+    assert not node.budget.try_spend(TrafficAccount.DECISION, 1000)
+    node.now += 6
+    node.window.handle_tick(True, True, 5, 0, is_dispensable=True)
+    assert node.budget.try_spend(TrafficAccount.DECISION, 1000)
