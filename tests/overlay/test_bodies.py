@@ -133,3 +133,18 @@ def test_outline_names_the_operations_that_exceed_its_inline_limit(create_line):
     outline = line.nodes[0].get_outline(hash_body(body))
     assert 0 < bodies.count_inline_bytes(outline) < BODY_BYTES / 2
     assert line.nodes[1].find_body(hash_body(body)) == body
+
+
+@pytest.mark.parametrize(
+    ("view", "is_reserve_short", "attendance_epoch", "is_inline"),
+    [(0, True, 18, True), (1, False, 18, True), (1, True, 18, False), (1, True, 11, True)],
+    ids=["first view", "small mesh", "large mesh", "overdue attendance"],
+)
+def test_later_leader_of_a_large_mesh_names_only_spread_operations(
+    create_line, view, is_reserve_short, attendance_epoch, is_inline
+):
+    transfer, body = create_line(2).nodes[0], (Presence(1, 0, bytes(48)), Presence(2, 0, bytes(48)))
+    state, transfer.list_spread_operations = transfer._local.state, lambda: body[:1]
+    state.epoch, state.attendance_epoch, state.has_many_absent_nodes, state.registry = 20, attendance_epoch, False, ()
+    transfer._local.plan.is_reserve_short = lambda _: is_reserve_short
+    assert transfer.provide_body(21, view, lambda _: body) == (body if is_inline else body[:1])

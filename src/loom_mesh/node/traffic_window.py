@@ -84,7 +84,7 @@ class TrafficWindow:
         voting_time = max(self._wait_time + period_seconds, round_wait_time)
         # A restart fills its window, while the pause has renewed those of the other aggregators.
         aggregation_time = voting_time + (round_seconds if budget.window_index < RESTART_WINDOW_COUNT else 0)
-        if is_dispensable and now < self._wait_time + MAX_DISPENSABLE_PERIODS * period_seconds:
+        if is_dispensable and has_quorum and now < self._wait_time + MAX_DISPENSABLE_PERIODS * period_seconds:
             return
         if now >= self._wait_time + period_seconds * (QUORUM_WAIT_PERIODS if has_quorum else 1):
             self._wait_time = now if is_paused else math.inf
