@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from loom_mesh.chain.view_reserve import ViewReserve
+from loom_mesh.chain.byte_table import ViewReserve
 from loom_mesh.network.budget import OPENING_BYTES, TrafficAccount, TrafficBudget
 
 LIMIT_BYTES, CAP_BYTES = 100_000, 105_000

@@ -296,11 +296,13 @@ def test_announcements_of_failed_views_do_not_use_up_the_limit_of_their_sender(c
 
 def test_lock_that_a_stranger_has_supplied_does_not_climb_to_a_parent_of_a_large_mesh(create_mesh):
     """A relay that had no room for its copies would otherwise get one back from each child."""
-    mesh = create_mesh(100, 100)
+    mesh = create_mesh(200)
     mesh.run_epoch(origin=0)
     mesh.network.sent_messages.clear()
-    node, lock = 150, Certificate(Topic(Kind.PREPARE, mesh.epoch + 1, 3), b"", Aggregate(b"\1", bytes(48)))
-    mesh.network.silent_nodes = set(mesh.broadcasts[node].sources)
-    mesh.network.schedule_event(node, 0, mesh.broadcasts[node].publish_message, lock, node + 1)
+    node = max(range(200), key=mesh.tree.get_arrival_time)
+    stranger = next(other for other in range(200) if other not in (node, *mesh.broadcasts[node].sources))
+    lock = Certificate(Topic(Kind.PREPARE, mesh.epoch + 1, 3), b"", Aggregate(b"\1", bytes(48)))
+    mesh.network.silent_nodes = {stranger, *mesh.broadcasts[node].sources}
+    mesh.network.schedule_event(node, 0, mesh.broadcasts[node].publish_message, lock, stranger)
     mesh.network.scheduler.advance_time(5)
     assert mesh.count_messages(Announcement)[node] and not mesh.count_messages(Certificate)[node]

@@ -41,6 +41,13 @@ class Role(NamedTuple):
     operation_copy_count: int = 1
 
 
+class ViewReserve(NamedTuple):
+    """What one node needs up to the default block. See `view_reserve`."""
+
+    voter_bytes: int = 0  # Its own votes, the proposals and certificates that it receives, and its upkeep meanwhile.
+    aggregator_bytes: int = 0  # The votes, reports and acknowledgements of its ranges.
+
+
 class ByteTable(NamedTuple):
     node_count: int
     body_bytes: int

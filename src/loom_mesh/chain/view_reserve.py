@@ -7,7 +7,13 @@ See journal/view-reserve.md.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from loom_mesh.chain.byte_table import ANNOUNCEMENT_BYTES, ANNOUNCEMENTS_PER_COPY, PROPOSAL_BYTES, VOTE_BYTES
+from loom_mesh.chain.byte_table import (
+    ANNOUNCEMENT_BYTES,
+    ANNOUNCEMENTS_PER_COPY,
+    PROPOSAL_BYTES,
+    VOTE_BYTES,
+    ViewReserve,
+)
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.chain.vote_tree import COPY_COUNT, VoteTree, get_set_index
@@ -34,11 +40,6 @@ class NodeLoad(NamedTuple):
     is_public: bool
     is_root: bool  # Of the broadcast. It gets a copy from each origin.
     child_count: int = 0  # In the broadcast. Their windows go on filling until they have the commit certificate.
-
-
-class ViewReserve(NamedTuple):
-    voter_bytes: int = 0  # Its own votes, the proposals and certificates that it receives, and its upkeep meanwhile.
-    aggregator_bytes: int = 0  # The votes, reports and acknowledgements of its ranges.
 
 
 def list_remaining_topics(view: int, lock_view: int, has_timed_out: bool) -> Sequence[Topic]:

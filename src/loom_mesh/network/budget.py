@@ -18,7 +18,6 @@ from enum import Enum, IntEnum, auto
 from typing import NamedTuple, Protocol
 
 from loom_mesh.chain import byte_table
-from loom_mesh.chain.view_reserve import ViewReserve
 
 
 class TrafficAccount(IntEnum):
@@ -134,7 +133,9 @@ class TrafficBudget:
         self.is_overdue = False  # It has outlasted a usual epoch or a view, but the mesh is not in a pause.
         self.has_failed_rounds = False  # For as long as a pause, although a quorum votes. It may need a download.
         self._lifted_count = 0  # Of the first accounts. See `lift_levels`.
-        self.node_reserve: ViewReserve | None = None  # In a large mesh, what its roles need up to the default block.
+        self.node_reserve: byte_table.ViewReserve | None = (
+            None  # In a large mesh, what its roles need up to the default block.
+        )
         self._lacks_block_data = False  # See `set_lacking_block_data`.
         self._upkeep_bytes: dict[TrafficAccount, int] = {}
         self._spent_bytes: Counter[TrafficAccount] = Counter()

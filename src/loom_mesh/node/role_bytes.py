@@ -3,11 +3,11 @@
 from collections.abc import Sequence
 
 from loom_mesh.chain.broadcast_trees import Stream, create_broadcast_trees
-from loom_mesh.chain.byte_table import DIRECTORY_BYTES, VOTE_BYTES, ByteTable, Role
+from loom_mesh.chain.byte_table import DIRECTORY_BYTES, VOTE_BYTES, ByteTable, Role, ViewReserve
 from loom_mesh.chain.exchange_plan import MERGES_PER_WINDOW
 from loom_mesh.chain.planner import MIN_LARGE_MESH_NODE_COUNT
 from loom_mesh.chain.records import Kind, Topic
-from loom_mesh.chain.view_reserve import NodeLoad, ViewReserve, sum_view_reserve
+from loom_mesh.chain.view_reserve import NodeLoad, sum_view_reserve
 from loom_mesh.chain.vote_tree import create_vote_tree
 from loom_mesh.exchange.epoch_exchange import EpochExchange
 from loom_mesh.overlay.local_state import LocalState
