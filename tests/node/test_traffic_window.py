@@ -269,3 +269,26 @@ def test_full_window_keeps_its_limit_while_other_nodes_end_the_rounds_but_not_fo
     node.now += 6
     node.window.handle_tick(True, True, 5, 0, is_dispensable=True)
     assert node.budget.try_spend(TrafficAccount.DECISION, 1000)
+
+
+@pytest.mark.parametrize(("slow_count", "wait_seconds"), [(0, 42), (1, 42), (2, 18.9)])
+def test_delta_outranks_the_cap_sooner_after_several_slow_windows(slow_count, wait_seconds):
+    node = Node()
+    for epoch, seconds in enumerate([32] * slow_count + [15] * 3, 6):
+        node.now += seconds
+        node.window.start_window(epoch)
+    assert node.window.compute_delta_wait_seconds() == pytest.approx(wait_seconds)
+
+
+def test_full_nodes_of_a_large_mesh_take_a_late_delta_instead_of_the_default_block(monkeypatch):
+    """Half of the nodes have filled their windows before the delta exists."""
+    monkeypatch.setattr(network_upkeep, "MIN_NODE_COUNT", 10)
+    monkeypatch.setattr(TrafficWindow, "compute_delta_wait_seconds", lambda _: 0.001, raising=False)
+    simulation = Simulation(create_small_config({"payload_bytes": 8000}, node_count=10, training_seconds=20))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(5))
+    simulation.advance_time(1)
+    for host in simulation.hosts[::2]:
+        fill_window(host.process.core)
+    assert simulation.run_to_epoch(6)
+    entry = simulation.monitor.chain[6].entry
+    assert entry.certificate.topic.index == 0 and entry.manifest

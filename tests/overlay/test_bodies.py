@@ -137,7 +137,7 @@ def test_outline_names_the_operations_that_exceed_its_inline_limit(create_line):
 
 @pytest.mark.parametrize(
     ("view", "is_reserve_short", "attendance_epoch", "is_inline"),
-    [(0, True, 18, True), (1, False, 18, True), (1, True, 18, False), (1, True, 11, True)],
+    [(0, True, 18, True), (1, False, 18, True), (1, True, 18, False), (1, True, 7, True)],
     ids=["first view", "small mesh", "large mesh", "overdue attendance"],
 )
 def test_later_leader_of_a_large_mesh_names_only_spread_operations(
@@ -145,6 +145,6 @@ def test_later_leader_of_a_large_mesh_names_only_spread_operations(
 ):
     transfer, body = create_line(2).nodes[0], (Presence(1, 0, bytes(48)), Presence(2, 0, bytes(48)))
     state, transfer.list_spread_operations = transfer._local.state, lambda: body[:1]
-    state.epoch, state.attendance_epoch, state.has_many_absent_nodes, state.registry = 20, attendance_epoch, False, ()
+    state.epoch, state.attendance_epoch, state.registry = 20, attendance_epoch, ()
     transfer._local.plan.is_reserve_short = lambda _: is_reserve_short
     assert transfer.provide_body(21, view, lambda _: body) == (body if is_inline else body[:1])

@@ -94,6 +94,7 @@ _LIMITS = {
     TrafficAccount.SYNC: _Limits(byte_table.SERVING_RESERVE_SHARE, 0.0, 0.0, is_replaceable=True),
     TrafficAccount.EXCHANGE: _Limits(1.0, 0.0, is_replaceable=True),
 }
+_LIFTABLE_ACCOUNTS = {*list(TrafficAccount)[: TrafficAccount.CONSENSUS], TrafficAccount.BLOCK_DATA}
 OPENING_BYTES = 700  # At both ends of a path and at its directory node.
 REOPENING_FACTOR = 3  # On the shares for openings. A partition closes the paths on which the next delta travels.
 VOTER_EXPOSURE_FACTOR = 1.6  # For `_Exposure.ALL`: the voters will send the next topic, and most of another one.
@@ -165,7 +166,10 @@ class TrafficBudget:
             self.on_allowance()
 
     def lift_levels(self, last_account: TrafficAccount) -> None:
-        """The quorum seems to need this node, so the accounts up to `last_account` outrank the cap in this window."""
+        """The quorum seems to need this node, so the accounts up to `last_account` outrank the cap in this window.
+
+        Peers get credit for all of them, but this node spends more only on those that can end the epoch.
+        """
         if last_account > self._lifted_count:
             self._lifted_count = last_account
             self.on_allowance()
@@ -235,7 +239,7 @@ class TrafficBudget:
 
     def count_max_upload_bytes(self) -> float:
         """Return the uploads beyond which the rest of a healthy window would take the reserve for failed views."""
-        if self.role_bytes is None or self.is_extended():
+        if self.role_bytes is None or self.is_extended() or self._lifted_count >= TrafficAccount.BLOCK_DATA:
             return math.inf
         return self._count_upload_bytes(byte_table.DOWNLOAD_RESERVE_SHARE)
 
@@ -301,7 +305,7 @@ class TrafficBudget:
     def _count_regular_bytes(self, account: TrafficAccount) -> int:
         """Return what `account` can spend besides the upkeep."""
         spent_bytes, limits = self._spent_bytes[account], self._get_limits(account)
-        if account <= TrafficAccount.CONSENSUS and account <= self._count_lifted_accounts():
+        if account in _LIFTABLE_ACCOUNTS and account <= self._count_lifted_accounts():
             return self._window_limit_bytes - spent_bytes
         # The common reserve would keep room for views that have failed already.
         share = 0 if account is TrafficAccount.RELAYING and self.node_reserve else limits.reserve_share
@@ -381,7 +385,7 @@ class TrafficBudget:
 
     def _count_lifted_accounts(self) -> int:
         """A window that has exceeded the cap gains nothing by refusing votes, and a flood must not block them."""
-        return TrafficAccount.CONSENSUS if self._exceeds_cap(self._limit_bytes) else self._lifted_count
+        return max(self._lifted_count, TrafficAccount.CONSENSUS * self._exceeds_cap(self._limit_bytes))
 
     def _exceeds_cap(self, limit_bytes: int) -> bool:
         return self._count_sent_bytes() + self._count_inbound_bytes() > limit_bytes + SLACK_SHARE * self._limit_bytes

@@ -1,6 +1,7 @@
 """Decides when the traffic budget gets a new allowance: with each finalized epoch, and by timer in a stall."""
 
 import math
+from collections import deque
 
 from loom_mesh.network.budget import TrafficAccount, TrafficBudget
 from loom_mesh.network.interface import Clock
@@ -9,6 +10,9 @@ from loom_mesh.overlay.progress import Progress, ProgressMonitor
 QUORUM_WAIT_PERIODS = 4
 ROUND_WAIT_PERIODS = 1.5  # From a timeout certificate. See journal/bugs/full-aggregator-accepted-votes.md.
 MAX_DISPENSABLE_PERIODS = 12  # Hostile aggregators could complete only the timeouts.
+# In periods: a slow window, and the wait for a delta after several such windows or without them.
+SLOW_WINDOW_PERIODS, RELAPSE_DELTA_PERIODS, OVERDUE_DELTA_PERIODS = 0.6, 0.45, 1.0
+RECENT_WINDOW_COUNT, MIN_SLOW_WINDOW_COUNT = 6, 2
 RESTART_WINDOW_COUNT = 2  # A new process may first finalize the block that it had missed.
 STALL_PERIODS = 1.8  # Beyond a usual epoch. By then, so many aggregators are full that no certificate forms.
 
@@ -22,12 +26,14 @@ class TrafficWindow:
         budget.epoch, self._upkeep_time, self._quorum_time = epoch, -math.inf, -math.inf
         self._start_time, self._wait_time, self._missed_epoch_count = clock.time(), math.inf, 0
         self._round_time = -math.inf  # Of the window's latest timeout certificate.
+        self._window_seconds: deque[float] = deque(maxlen=RECENT_WINDOW_COUNT)
 
     def start_window(self, epoch: int) -> None:
         """The mesh has just finalized `epoch`."""
         if epoch > self._budget.epoch:
             is_recovering = self._budget.follows_stall and self._budget.is_overdue
             self._budget.follows_stall = is_recovering or self._is_stalled()
+            self._window_seconds.append((self._clock.time() - self._start_time) / (epoch - self._budget.epoch))
             self._start_time, self._wait_time, self._missed_epoch_count = self._clock.time(), math.inf, 0
             self._round_time = -math.inf
             self._budget.start_window(epoch)
@@ -39,6 +45,17 @@ class TrafficWindow:
     def update_overdue(self) -> None:
         """Each window starts on time, even if the tip has not advanced yet."""
         self._budget.is_overdue = self._progress.is_epoch_slow
+
+    def compute_delta_wait_seconds(self) -> float:
+        """Return how long a full node lacks the delta before its parts outrank the cap.
+
+        After slow epochs, the relays of the delta fill together, and without it the window lasts four times as long.
+        """
+        period_seconds = max(self._period_seconds, 2 * self._progress.timing.min_epoch_seconds)
+        slow_count = sum(seconds > SLOW_WINDOW_PERIODS * period_seconds for seconds in self._window_seconds)
+        return period_seconds * (
+            RELAPSE_DELTA_PERIODS if slow_count >= MIN_SLOW_WINDOW_COUNT else OVERDUE_DELTA_PERIODS
+        )
 
     def _is_stalled(self) -> bool:
         max_seconds = self._progress.timing.epoch_seconds + STALL_PERIODS * self._period_seconds

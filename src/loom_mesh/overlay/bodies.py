@@ -38,7 +38,7 @@ MAX_REPLY_COUNT = 2  # Of one operation to one peer.
 STRANGER_COPY_COUNT = 3  # Of one body, for all peers together that have no edge to this node.
 WITHHOLDING_TIMEOUT_HOPS = 12
 MAX_INLINE_HOPS = 0.5  # The planned upload time that the operations in an outline may add to each of its copies.
-MAX_DEFERRED_ATTENDANCE_EPOCHS = 8
+MAX_DEFERRED_ATTENDANCE_EPOCHS = 12
 DECLARATION_BYTES = 32  # Of a leader's own declarations, which no other node holds.
 
 
@@ -74,10 +74,10 @@ def compute_max_inline_bytes(local: LocalState, epoch: int) -> int:
 def may_inline_late(local: LocalState) -> bool:
     """Return whether the outlines of views 1 and 2 may contain operations. The relays of a large mesh lack the room.
 
-    Its urgent operations wait for the next block, unless evictions are due.
+    Its urgent operations wait for the next block, unless the attendance is long overdue.
     """
     state = local.state
-    is_urgent = state.has_many_absent_nodes or state.epoch > state.attendance_epoch + MAX_DEFERRED_ATTENDANCE_EPOCHS
+    is_urgent = state.epoch > state.attendance_epoch + MAX_DEFERRED_ATTENDANCE_EPOCHS
     return is_urgent or not local.plan.is_reserve_short(len(state.registry))
 
 
