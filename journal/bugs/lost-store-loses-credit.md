@@ -20,6 +20,7 @@ A leaver passes on those of absent owners. A finished run has no registrations, 
 
 An independent tester then damaged a database. The node kept its vote log, needed no nonce, and lost the credit. A holder now also submits a proof once two visits have found its owner present without one,
 or at epoch 64 of a successor. Like an owner's proof, it then has slots that need no draw.
+The same tester let both holders leave together, and they passed the proofs to each other. A leaver now returns such a proof, and both choose a registered peer that is not leaving.
 
 **Cost.** One datagram of about 125 bytes per task, sent and on average received: 0.3% of the stand-in's cap (calculated). The budget can refuse it, and the next one then covers that task.
 

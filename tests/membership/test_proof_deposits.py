@@ -6,6 +6,7 @@ from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.records import ChangeTraining, LateProof
 from loom_mesh.membership import machine
 from loom_mesh.membership.proof_deposits import MAX_DEPOSITS_PER_OWNER, ProofDeposits
+from loom_mesh.network.interface import Peer
 from loom_mesh.node import services
 from loom_mesh.node.deposit_exchange import DepositExchange
 from tests.membership.test_late_credit import (
@@ -93,6 +94,26 @@ def test_leaving_holders_pass_the_deposits_on():
         (core := host.process.core).leave_mesh()
         assert simulation.run_until(lambda core=core: core.has_left, 600)
         simulation.stop_process(host)
+    assert_return_restores_credit(simulation, owner, task_count)
+
+
+def test_holders_that_leave_together_pass_the_deposits_to_a_node_that_stays(monkeypatch):
+    simulation = start_simulation(node_count=9)
+    (task_count,) = crash_hosts(simulation, [owner := simulation.hosts[0]])
+    assert simulation.run_to_epoch(34)
+    cores, list_peers = [host.process.core for host in list_holders(simulation, owner)], DepositExchange._list_holders
+    keys = {core.local.key.transport_key for core in cores}
+
+    def prefer_leavers(exchange):
+        others = (Peer(key) for key in sorted(keys) if key != exchange._services.local.key.transport_key)
+        return [*others, *list_peers(exchange)]
+
+    monkeypatch.setattr(DepositExchange, "_list_holders", prefer_leavers)
+    for core in cores:
+        core.request_deregistration()
+    assert len(cores) > 1 and simulation.run_until(lambda: all(core.membership.has_left for core in cores), 600)
+    for core in cores:
+        simulation.stop_process(simulation.hosts[core.local.node_id])
     assert_return_restores_credit(simulation, owner, task_count)
 
 
