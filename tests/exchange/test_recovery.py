@@ -1,5 +1,6 @@
 """An empty block or a slow epoch must not make the next epoch worse."""
 
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from loom_mesh.chain.thresholds import FIRST_EMPTY_VIEW
 from loom_mesh.cli.cluster import read_scenario
 from loom_mesh.exchange import service
+from loom_mesh.exchange.attestation import RoleVoter
 from loom_mesh.exchange.channel import Channel
 from loom_mesh.exchange.deadlines import Deadlines
 from loom_mesh.exchange.epoch_exchange import EpochExchange
@@ -147,6 +149,31 @@ def test_vote_that_the_budget_has_refused_reaches_its_collector_later(monkeypatc
     simulation.advance_time(100)
     events, count = simulation.monitor.records.events, len(simulation.monitor.records.events)
     assert simulation.run_until(lambda: any(item.name == "attested" for item in events[count:]), 5)
+
+
+def test_sketches_wait_for_the_previous_delta_while_deltas_are_late(monkeypatch):
+    """The second merges of epochs 10 to 15 end long after their parent blocks. The overlap then returns."""
+    cast_vote = RoleVoter.cast_vote
+
+    def cast_late_vote(voter, digest):
+        channel, epoch = voter._channel, voter._assignment.epoch
+        is_late = epoch in range(10, 16) and voter._assignment.era.exchange.topology.get_stage(voter._role) == 2
+        if is_late and (
+            epoch > channel.local.state.epoch + 1 or channel.outbox.time() < channel.finalization_time + 13
+        ):
+            channel.outbox.call_later(0.5, lambda: cast_late_vote(voter, digest))
+        else:
+            cast_vote(voter, digest)
+
+    monkeypatch.setattr(service, "is_view_reserve_short", lambda *_: True)
+    monkeypatch.setattr(RoleVoter, "cast_vote", cast_late_vote)
+    simulation = start_mesh(monkeypatch, lambda *_: False, MESH | {"max_fan_in": 2, "pipeline_depth": 3})
+    assert count_slices(simulation, range(10, 24)) == [2] * 14
+    times = defaultdict(list)
+    for event in simulation.monitor.records.events:
+        times[event.name, event.fields.get("stage"), event.fields.get("epoch")].append(event.time)
+    is_early = [min(times["released", None, epoch + 1]) < min(times["attested", 2, epoch]) for epoch in range(10, 23)]
+    assert not any(is_early[3:6]) and any(is_early[7:])
 
 
 @pytest.mark.parametrize("restarted_count", [1, 16])

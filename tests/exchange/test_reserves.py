@@ -60,7 +60,7 @@ def test_reserves_take_over_from_members_that_sign_no_merge(simulation, monkeypa
             handle_message(exchange, sender, message)
 
     monkeypatch.setattr(Exchange, "handle_message", drop_merge_votes)
-    assert [count_slices(simulation, epoch) for epoch in (1, 4, 5, 6)] == [2, 2, 2, 2]
+    assert [count_slices(simulation, epoch) for epoch in (1, 4, 5, 6)] == [1, 2, 2, 2]
     assert simulation.monitor.chain[4].state.recent[-1].assignment.mergers == (0, 1)
 
 

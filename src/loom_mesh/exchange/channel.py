@@ -66,6 +66,7 @@ class Channel:
         self.finalization_time = outbox.time()  # Of the latest block.
         self.has_failed_view = False  # Since then.
         self.latest_epoch_seconds = math.inf  # Infinite if that block lacks a delta, so that it measured no exchange.
+        self.delta_delay_ratio = 0.0  # From that block's parent until its delta, in planned transfer times.
         self.start_epoch = local.state.epoch  # Of this process.
         self._merging_era_epoch = 0  # The start of the latest era in which this node has merged.
         self.merging_end_epoch = 0  # Until this epoch, a late attestation has made this reserve merge.

@@ -25,7 +25,9 @@ MAX_PLAN_ERROR = 1.5  # Beyond this factor, the measured task duration replaces 
 MIN_GRACE_HOPS = 4  # Nodes finalize a block at different times.
 MAX_EARLY_MISSING_SHARE = 1 / 4
 MIN_EMPTY_WAIT_PACES = 3  # For links that are slower than planned.
-RESERVE_BATCH_SHARE = 0.3  # Of the threshold. So many reserves replace a fifth of the usual mergers.
+# Of `Channel.delta_delay_ratio`: the first merges ended about at the parent's block, or only started then.
+LATE_RATIO, DEFERRED_RATIO = 1.25, 2.5
+JOINING_RESERVE_SHARE = 0.3  # Of the threshold. So many reserves replace a fifth of the usual mergers.
 DEADLINE_GROWTH = 1.25  # Per empty block. The state has only `RECENT_EPOCH_COUNT` blocks, which bounds it.
 
 
@@ -41,6 +43,13 @@ class Deadlines:
         """Return the time in which the outputs of a stage are attested and delivered, repairs included."""
         timing, delta_bytes = self._channel.local.timing, self._assignment.era.exchange.delta_inbound_bytes
         return STAGE_WAIT_HOPS * timing.hop_seconds + timing.estimate_transfer_seconds(delta_bytes)
+
+    def compute_planned_transfer_seconds(self) -> float:
+        """Like `estimate_transfer_seconds`, but equal at all nodes, and independent of any congestion."""
+        local = self._channel.local
+        byte_count = (STAGE_WAIT_HOPS + 1) * (HOP_BYTES + len(local.state.registry) / 8)
+        byte_count += self._assignment.era.exchange.delta_inbound_bytes
+        return (STAGE_WAIT_HOPS + 1) * PROPAGATION_SECONDS + byte_count / local.plan.uplink_bytes_per_second
 
     def estimate_stage_seconds(self, outputs: range) -> float:
         """The `outputs` of a merge may have waited for their own inputs."""
@@ -62,10 +71,7 @@ class Deadlines:
         the progress of the exchange, and covers the longest waits of all stages.
         """
         local, round_count = self._channel.local, self._topology.round_count
-        byte_count = (STAGE_WAIT_HOPS + 1) * (HOP_BYTES + len(local.state.registry) / 8)
-        byte_count += self._assignment.era.exchange.delta_inbound_bytes
-        stage_seconds = (STAGE_WAIT_HOPS + 1) * PROPAGATION_SECONDS + byte_count / local.plan.uplink_bytes_per_second
-        task_seconds = self._get_task_seconds()
+        stage_seconds, task_seconds = self.compute_planned_transfer_seconds(), self._get_task_seconds()
         seconds = self._limit_wait((1 + TASKS_PER_PENDING_SHARE / 2) * task_seconds)
         seconds += (round_count / 2 + (round_count > 0)) * task_seconds + (round_count + 1) * stage_seconds
         seconds = max(seconds, MIN_EMPTY_WAIT_PACES * get_pace_seconds(local.state))
@@ -146,12 +152,13 @@ class Deadlines:
     def compute_reserve_time(self, role: int, reserve_rank: int, departure_time: float) -> float:
         """Return when a reserve joins the merge `role` unless it is attested. The sketches left at `departure_time`."""
         channel, transfer_seconds = self._channel, self.estimate_transfer_seconds()
-        if not channel.is_in_window(self._assignment.epoch):
+        is_needed = reserve_rank < math.ceil(JOINING_RESERVE_SHARE * self._assignment.era.threshold)
+        # Behind a late delta, full windows delay every merge, and further mergers would only fill more.
+        if not (is_needed and channel.is_in_window(self._assignment.epoch)) or channel.delta_delay_ratio > LATE_RATIO:
             return math.inf
         planned_seconds = self._estimate_planned_seconds(self._assignment.epoch - channel.local.state.epoch)
         block_time = channel.finalization_time + max(planned_seconds, transfer_seconds / 2)  # Inputs may be deferred.
-        batch_index = reserve_rank // math.ceil(RESERVE_BATCH_SHARE * self._assignment.era.threshold)
-        transfer_count = self._topology.get_stage(role) - 1 / 2 + batch_index
+        transfer_count = self._topology.get_stage(role) - 1 / 2
         return max(departure_time + transfer_seconds, block_time) + transfer_count * transfer_seconds
 
     def is_late_minority(self, outputs: range, missing: Collection[int]) -> bool:

@@ -1,0 +1,27 @@
+# One window carried two first rounds before its own delta
+
+**Found by** [the second run of 4,000 nodes under faults](../faults-among-4000.md). Seconds are logged ones, half the true ones.
+
+**Symptom.** After a partition, epochs shortened from 34 to 18 s, and then took 126, 23, 37 and 112 s. The nodes that lacked the delta were mergers with full windows.
+
+**Causes.**
+
+1. Sketches followed the departure of the previous epoch's by 0.7 epochs. Full windows had deferred those until the parent block, however, so the first merges of two epochs ran in one window, ahead of its delta.
+   The release waited for that block only after an epoch of 1.5 times the estimate, and the estimate had followed the slow epochs.
+2. In those epochs every merge was late, so all [reserves](reserves-joined-too-late.md) joined: up to 62 mergers per group instead of 41. They are the fast nodes, which relay most of the delta.
+
+**Fix.** Each node measures the time from a block to the next delta, in planned transfer times. That unit is 13 s among 4,000 nodes (true, calculated), and a healthy delta needs a quarter of it.
+
+| Latest delay | The next sketches leave | Reserves |
+|---|---|---|
+| Up to 1.25 | As before | At most 30% of the threshold join |
+| Up to 2.5 | As before, but not before a part of the previous delta has arrived | None joins |
+| More | Once that delta is complete | None joins |
+
+The wait applies to heavy exchanges of two rounds. If nothing is deferred, each row gives a shorter delay than its lower limit, so the overlap returns (calculated from that run's phases).
+
+**What failed.** The measured transfer time as the unit: it ranged from 2.7 to 13 s among 16 simulated nodes, and grows with the congestion that it should reveal.
+
+**Cost.** A mesh whose healthy deltas are later than 1.25 units overlaps its exchanges less.
+
+**Test.** `test_sketches_wait_for_the_previous_delta_while_deltas_are_late` in `tests/exchange/test_recovery.py`.
