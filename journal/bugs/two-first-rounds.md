@@ -20,6 +20,9 @@
 
 The wait applies to heavy exchanges of two rounds. If nothing is deferred, each row gives a shorter delay than its lower limit, so the overlap returns (calculated from that run's phases).
 
+Queries that the node's own budget refused also backed off, so a node could ask long after its account had reopened. From 128 nodes on, they no longer do
+(`test_fetch_resumes_soon_after_the_budget_reopens` in `tests/overlay/test_resolver.py`).
+
 **What failed.** The measured transfer time as the unit: it ranged from 2.7 to 13 s among 16 simulated nodes, and grows with the congestion that it should reveal.
 
 **Cost.** A mesh whose healthy deltas are later than 1.25 units overlaps its exchanges less.

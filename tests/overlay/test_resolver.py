@@ -152,6 +152,17 @@ def test_holders_that_the_transport_refuses_cost_no_time(scheduler, create_node)
     assert measure_download_seconds(scheduler, node, 1, sources) < CHUNK_BYTES / UPLINK + 0.5
 
 
+def test_fetch_resumes_soon_after_the_budget_reopens(scheduler, create_node):
+    node = create_node(limit_bytes=40_000)
+    node.resolver.awaits_allowance, node.sent_bytes = True, 40_000
+    node.fetch_chunks([0], [create_node(chunk_count=1)])
+    scheduler.advance_time(40)
+    assert not node.chunks
+    node.budget.start_window()
+    scheduler.advance_time(3 + CHUNK_BYTES / UPLINK)
+    assert node.chunks
+
+
 def test_backoff_of_queries_ends_at_its_ceiling(scheduler, create_node):
     node, source = create_node(), create_node()
     node.resolver.max_query_delay_seconds = 5
