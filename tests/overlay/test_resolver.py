@@ -154,7 +154,7 @@ def test_holders_that_the_transport_refuses_cost_no_time(scheduler, create_node)
 
 def test_fetch_resumes_soon_after_the_budget_reopens(scheduler, create_node):
     node = create_node(limit_bytes=40_000)
-    node.resolver.awaits_allowance, node.sent_bytes = True, 40_000
+    node.resolver.account, node.resolver.awaits_allowance, node.sent_bytes = TrafficAccount.BLOCK_DATA, True, 40_000
     node.fetch_chunks([0], [create_node(chunk_count=1)])
     scheduler.advance_time(40)
     assert not node.chunks
