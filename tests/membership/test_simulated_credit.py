@@ -4,11 +4,14 @@ from msgspec.structs import replace
 from loom_mesh.chain import credit
 from loom_mesh.chain.credit_status import iterate_credited_updates
 from loom_mesh.chain.reachability import can_connect
-from loom_mesh.chain.records import LateProof, list_merged_groups
+from loom_mesh.chain.records import LateProof, Receipt, list_merged_groups
 from loom_mesh.membership import pool
 from loom_mesh.membership.claims import list_collectors
+from loom_mesh.membership.gossip import OperationGossip
 from loom_mesh.membership.machine import Membership
+from loom_mesh.membership.quotas import Quotas
 from loom_mesh.membership.routine_rate import RoutineRate
+from loom_mesh.network.messages import OperationPush
 from loom_mesh.testbed.simulator.random_scenarios import create_small_config
 from loom_mesh.testbed.simulator.simulation import Simulation
 
@@ -256,3 +259,16 @@ def test_trusted_mesh_credits_short_tasks_within_five_epochs(request):
     reason = "a few receipts take four epochs if the network paces them"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert is_prompt
+
+
+def test_leader_includes_an_overdue_receipt_that_exceeds_its_quota(monkeypatch):
+    simulation, receipts = start_mesh({}, node_count=8), []
+    monkeypatch.setattr(OperationGossip, "submit_operation", lambda _, operation, *__: receipts.append(operation))
+    with monkeypatch.context() as patch:
+        patch.setattr(OperationGossip, "handle_operation", lambda *_: None)
+        assert simulation.run_to_epoch(15)
+    receipt = next(item for item in receipts if isinstance(item, Receipt) and item.last_epoch == 11)
+    monkeypatch.setattr(Quotas, "has_room", lambda *_: False)
+    leader, collector = (host.process.core for host in simulation.hosts[:2])
+    leader.membership.handle_message(collector.local.key.transport_key, OperationPush(receipt))
+    assert receipt in leader.membership.select_body(leader.tip.state.epoch + 1)

@@ -247,6 +247,9 @@ class OperationGossip:
             is_due = item.is_urgent and (must_inline or classify_operation(state, item.operation) == SUSPECT_CLASS)
             if is_due or _is_overdue_receipt(state, item.operation):
                 pool.add_operation(operation_id, item.operation)  # It is verified, so no sender answers for it.
+        for sender_key, operation in self._waiting.iterate_operations():
+            if _is_overdue_receipt(state, operation):  # Its collector's direct copy can exceed this node's quota.
+                pool.add_operation(sender_key, operation)
         pool.shuffle_senders(self._random)
         self._random.shuffle(spread)
         spread += self._list_named_operations()  # Their block may have failed.
