@@ -10,4 +10,7 @@ finalizes the next block from its socket's buffer as if on time. That one window
 covers the epochs that it catches up on, as P5 defines. The bytes are the same: a parent cannot tell a paused child from a healthy one, and a grant per
 epoch would cost a merger about 1 kB.
 
+**It returned.** A node that holds a commit certificate but lacks the block's data starts its next window early, and that path ignored the jump of the clock. A resumed merger thus closed a window of 88 kB after one epoch (simulated),
+once other changes had lengthened the test's pause. Both paths now share one condition, and the test checks the early start itself.
+
 **Test.** `test_merger_that_is_paused_for_three_epochs_keeps_the_cap` in `tests/exchange/test_overlap.py`.

@@ -299,3 +299,7 @@ def test_merger_that_is_paused_for_three_epochs_keeps_the_cap():
         simulation.set_paused(host, False)
     simulation.run_to_epoch(14)
     assert records.violations == []
+    for host in hosts:  # The first certificate in the socket's buffer ends no window early.
+        names = [event.name for event in records.events if event.host_index == host.index]
+        names = names[names.index("clock_jumped") :]
+        assert "window_started" not in names[: names.index("finalized")]

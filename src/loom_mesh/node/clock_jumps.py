@@ -12,7 +12,7 @@ class ClockJumpDetector:
         """`on_jump` receives the seconds between two consecutive readings of `clock`."""
         self._clock, self._on_jump = clock, on_jump
         self._latest_time: float | None = None  # Until `start`.
-        self._jump_seconds = 0.0
+        self.jump_seconds = 0.0  # The sum of the jumps since the caller reset it.
 
     def start(self) -> None:
         self._latest_time = self._clock.time()
@@ -23,13 +23,8 @@ class ClockJumpDetector:
         if self._latest_time is not None:
             previous_time, self._latest_time = self._latest_time, self._clock.time()
             if (seconds := self._latest_time - previous_time) > MIN_JUMP_SECONDS:
-                self._jump_seconds += seconds
+                self.jump_seconds += seconds
                 self._on_jump(seconds)
-
-    def take_jump_seconds(self) -> float:
-        """Return the sum of the jumps since the previous call."""
-        seconds, self._jump_seconds = self._jump_seconds, 0.0
-        return seconds
 
     def _handle_tick(self) -> None:
         """Its event keeps the readings of an idle process close together."""

@@ -31,7 +31,7 @@ class Lifecycle:
     ) -> None:
         self._services, self._signing, self._registrar, self._late_credit = services, signing, registrar, late_credit
         self._timers, self._later_commits = Timers(services.outbox), LaterCommits()
-        self._network = NetworkUpkeep(services, self._later_commits)
+        self._network = NetworkUpkeep(services, self._may_lack_later_block)
         self.finalizer = Finalizer(services, self._network, self._advance_tip)
         self._pipeline = Pipeline(services, signing, self.finalizer, late_credit)
         self._was_live = False  # The tip was finalized by a certificate that arrived on time.
@@ -120,11 +120,15 @@ class Lifecycle:
         else:
             self.finalizer.apply_stored_entries()
 
+    def _may_lack_later_block(self, epoch: int) -> bool:
+        """After a suspension, several certificates wait in the socket's buffer, and the first looks on time."""
+        was_suspended = self._signing.clock_jumps.jump_seconds >= self._services.local.timing.epoch_seconds / 2
+        return was_suspended or self._later_commits.has_commit_after(epoch)
+
     def _advance_tip(self, tip: Tip, certificate: Certificate, is_live: bool) -> None:
         services = self._services
-        # After a suspension, several certificates wait in the socket's buffer, and the first looks on time.
-        is_live &= self._signing.clock_jumps.take_jump_seconds() < services.local.timing.epoch_seconds / 2
-        is_live &= not self._later_commits.has_commit_after(tip.state.epoch)
+        is_live &= not self._may_lack_later_block(tip.state.epoch)
+        self._signing.clock_jumps.jump_seconds = 0.0
         if is_live and self._was_live:
             services.estimator.record_epoch(services.progress.count_idle_seconds(), certificate.topic.index > 0)
         services.poller.close_epoch()
