@@ -23,6 +23,8 @@ The test was widened to 30 epochs. Its original ten pass again with today's draw
 **One cause is fixed.** In a direct exchange, a slow source whose own task was unfinished kept its children waiting for the group's sketch. It now relays the sketch from
 another member. That took seed 0 from 1.17 to 1.13 over ten epochs. Seed 1, and seed 2 over 30 epochs, pass too, but other changes have altered their draws.
 
+**Another is fixed:** [slow leaders raised the pace](slow-leaders-raised-the-pace.md).
+
 **Open.** The 15% is no general bound: eight seeds give 1.07 to 1.19, and three exceed it. The seeds in `tests/exchange/test_exchange.py` pass at `70c60b39`, but only by their draws. Slow nodes apply
 blocks and vote late, so a quorum needs 27 of the 32 fast nodes instead of 27 of 40.
 

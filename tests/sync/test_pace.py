@@ -62,3 +62,14 @@ def test_three_of_seven_declarations_do_not_move_the_pace():
         false_body = (PaceDeclaration(milliseconds),) * 7
         assert get_pace_seconds(rules.apply_bodies(state, [false_body] * 3)) == 2
         assert get_pace_seconds(rules.apply_bodies(state, [false_body] * 4)) == expected_seconds
+
+
+def test_leader_that_its_group_outpaces_declares_the_pace_of_the_mesh():
+    simulation = Simulation(create_small_config(node_count=7, training_seconds=2, slow_fraction=0.15))
+    cores = [host.process.core for host in simulation.hosts]
+    for epoch in range(1, 13):
+        assert simulation.run_to_epoch(epoch)
+        *other_cores, slow_core = sorted(cores, key=lambda core: core.local.timing.task_seconds)
+        max_seconds = max(core.membership._estimate_pace_seconds(epoch + 2) for core in other_cores)
+        assert slow_core.membership._estimate_pace_seconds(epoch + 2) < 1.5 * max_seconds
+    assert slow_core.local.timing.task_seconds > 3 * max_seconds

@@ -87,6 +87,7 @@ class Services:
             outbox, local, transport.list_contacts, transport.get_silent_seconds, self._find_certificate
         )
         self.membership = Membership(outbox, local, self.consensus.broadcast, applicant, membership_log, self._can_vote)
+        self.membership.estimate_group_task_seconds = self.exchange.estimate_group_task_seconds
         self.loss_survey = LossSurvey(outbox, archive)
         self.trainer = Trainer(outbox, local, learner, archive, self.is_base_current)
         request_epoch = self.sync.history.request_epoch

@@ -49,6 +49,7 @@ class Timing:
     min_epoch_seconds: float = 0.0  # An estimate that neither this machine, nor one peer, nor an outage can inflate.
     is_measured: bool = False  # The epoch durations rest on this node's own samples.
     apply_seconds: float = 0.0  # The usual time for a delta on this machine.
+    taskless_epoch_seconds: float = 0.0  # `min_epoch_seconds` without its lower bound, this machine's task.
 
     def estimate_transfer_seconds(self, byte_count: int) -> float:
         return self.hop_seconds + byte_count / self.uplink_bytes_per_second
@@ -130,8 +131,9 @@ class TimingEstimator:
         task_seconds = min(self._task_seconds, peer_seconds)
         # A measured hop includes the wait for voters with a slower pace, so it must not raise this node's pace.
         min_hop_seconds = min(hop_seconds, self._transmission_seconds + PROPAGATION_SECONDS)
-        floor_seconds = max(task_seconds, FLOOR_FACTOR * self._estimate_network_seconds(min_hop_seconds))
-        min_seconds = max(min(min_seconds, epoch_seconds), floor_seconds)
+        floor_seconds = FLOOR_FACTOR * self._estimate_network_seconds(min_hop_seconds)
+        taskless_seconds = max(min(min_seconds, epoch_seconds), floor_seconds)
+        min_seconds = max(taskless_seconds, task_seconds)
         if len(samples) < MIN_SAMPLE_COUNT and peer_seconds:
             min_seconds = min(min_seconds, peer_seconds)  # The assumed latency can exceed the real one.
         return Timing(
@@ -143,6 +145,7 @@ class TimingEstimator:
             min_epoch_seconds=min_seconds,
             is_measured=len(samples) >= MIN_SAMPLE_COUNT,
             apply_seconds=statistics.median(self._apply_samples or [0]),
+            taskless_epoch_seconds=taskless_seconds,
         )
 
     def _estimate_hop_seconds(self) -> float:
