@@ -181,8 +181,8 @@ def test_new_steering_keys_withdraw_the_changes_that_the_old_ones_scheduled(chai
     chain.append_block(create_steering(chain, new_authority))
     for _ in range(6):
         chain.append_block()
-    assert chain.state.authority.steering_keys == (new_authority if has_new_signers else scheduled).steering_keys
-    assert chain.state.authority.admission_key == new_key
+    expected = new_authority if has_new_signers else replace(scheduled, admission_key=new_key)
+    assert chain.state.authority == replace(expected, retired_keys=(old_authority.admission_key,))
 
 
 def finish_run(chain, changes):

@@ -31,6 +31,13 @@ def _select_reports(request, monkeypatch):
         monkeypatch.setattr(SigningGuard, "report_signature", lambda *_: None)
 
 
+@pytest.fixture(params=[False, True], ids=["check alone", "with reports"])
+def both_report_modes(request, monkeypatch, _select_reports):
+    """An unrequested report must not discard an intact log either."""
+    if request.param:
+        monkeypatch.undo()
+
+
 def take_snapshots(hosts):
     for host in hosts:
         host.backup = host.disk.copy()
@@ -44,6 +51,7 @@ def list_forks(simulation):
 @pytest.mark.slow
 @pytest.mark.parametrize(("epoch", "outbound_only_fraction"), [(4, 0), (4, 0.5), (0, 0)])
 @pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12), (22, 19)])
+@pytest.mark.usefixtures("both_report_modes")
 def test_restored_quorum_does_not_fork_while_another_member_runs(
     node_count, restored_count, epoch, outbound_only_fraction
 ):
@@ -96,6 +104,7 @@ def pause_after_snapshot(seed):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("disk", ["old", "intact"])
+@pytest.mark.usefixtures("both_report_modes")
 def test_node_signs_only_if_its_log_covers_the_votes_that_aggregators_hold(disk, seed):
     simulation, host = pause_after_snapshot(seed)
     simulation.restart_process(host, disk)
@@ -183,6 +192,7 @@ def test_restored_sole_public_node_asks_the_members_behind_nat():
 
 
 @pytest.mark.parametrize("node_count", [3, 5])
+@pytest.mark.usefixtures("both_report_modes")
 def test_sole_public_node_signs_once_the_members_behind_nat_have_started_too(node_count):
     simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=1 - 1 / node_count))
     (host,) = (host for host in simulation.hosts if not host.link.is_outbound_only)
@@ -200,6 +210,7 @@ def test_sole_public_node_signs_once_the_members_behind_nat_have_started_too(nod
 
 
 @pytest.mark.parametrize(("node_count", "outbound_only_fraction"), [(60, 0.8), (60, 0.95), (100, 0)])
+@pytest.mark.usefixtures("both_report_modes")
 def test_two_public_nodes_ask_each_member_after_a_restart_of_all(node_count, outbound_only_fraction):
     simulation = Simulation(create_small_config(node_count=node_count, outbound_only_fraction=outbound_only_fraction))
     public_hosts = [host for host in simulation.hosts if not host.link.is_outbound_only]
@@ -277,6 +288,7 @@ def take_memory_snapshot(simulation, host, keeps_sessions=False):
 @pytest.mark.parametrize("keeps_sessions", [False, True])
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(("node_count", "restored_count"), [(4, 3), (13, 12)])
+@pytest.mark.usefixtures("both_report_modes")
 def test_quorum_restored_with_its_memory_does_not_fork_while_another_member_runs(
     node_count, restored_count, seed, keeps_sessions
 ):
@@ -364,6 +376,7 @@ def test_restored_node_signs_nothing_although_the_holders_of_its_signatures_with
 
 
 @pytest.mark.parametrize("paused_count", [1, 3, 7])
+@pytest.mark.usefixtures("both_report_modes")
 def test_suspended_nodes_keep_their_logs_and_sign_again(paused_count):
     simulation = Simulation(create_small_config(node_count=7))
     assert simulation.run_to_epoch(4)
