@@ -25,3 +25,18 @@ The partition ended in block 22. P1 to P4 held, and the final checks took 80 s. 
 The windows held little model data. In those that nodes itemized, mostly the fuller ones, a healthy block had 14 kB of parts and 6 kB of operations, and block 26 had 4 and 26 kB.
 Nearly all of those operations were single presences of nodes with misses. Polls took 6 kB, inline proposals and templates up to 11 kB, and one aggregator received 55 kB of repeated votes.
 The cut-off nodes needed 50 to 200 s to catch up. 240 nodes show none of this, since they have one merge round and room in their bodies.
+
+## The second run: a relapse
+
+Real, the same seed, at `deb4bde6`: with [reserves that join late merges](bugs/README.md), fewer operations and polls after a slow epoch, and [each node's own reserve](view-reserve.md). Healthy epochs were as long as before.
+
+| Block | 19 | 20 | 21 | 22 | 23 | 24 | 25 | 26 | 27 | 28 | 29 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 12 | 15 | 19 | 20 | 33 | 31 | 19 | 127 | 22 | 36 | 112 |
+| Updates merged, of 64 | 64 | 64 | 63 | 62 | 62 | 63 | 61 | 0 | 60 | 64 | 63 |
+| Overruns | 0 | 0 | 0 | 1 | 64 | 4 | 0 | 2,417 | 3 | 4 | 1,087 |
+
+Two more overruns were logged for block 18, by nodes that the partition cut off in it. We stopped the run after block 29, without its final checks.
+
+**The mergers missed the delta.** All slices of block 26 were attested, but 1,500 nodes never had them all, and 490 had none. Of the latter, 91% had merged for that block or the next, against 30% of those with the whole delta.
+Once the pipeline is behind, one window carries the first merges of two epochs. A merger then revokes the one credit that all parts share, and its parents skip the delta. Mergers are two fifths of the registry, so no quorum votes.
