@@ -189,7 +189,7 @@ def test_auditor_fetches_the_bases_that_precede_its_registration(monkeypatch, sn
 )
 def test_auditor_requests_all_that_it_lacks_at_once_and_nothing_else(monkeypatch, missing_kind, expected_requests):
     """The case covers epochs 17 to 20, and its replay starts from the snapshot of epoch 12."""
-    monkeypatch.setattr(scan, "MAX_STRIPE_EPOCHS", 2)
+    monkeypatch.setattr("loom_mesh.storage.layout.MAX_STRIPE_EPOCHS", 2)
     settings = {"era_epochs": 16, "snapshot_interval_epochs": 2, "group_count": 1, "audit_fraction": 0}
     simulation = Simulation(create_small_config(settings, node_count=4))
     assert simulation.run_to_epoch(21)

@@ -16,7 +16,6 @@ from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import list_part_digests
 from loom_mesh.storage import layout
 from loom_mesh.sync.history import replicas
-from loom_mesh.sync.history import scan as history_scan
 from loom_mesh.sync.history import server as history_server
 from loom_mesh.sync.history.inventory import EpochSet
 from loom_mesh.sync.history.repair import History
@@ -118,7 +117,7 @@ def test_every_old_epoch_is_fetched_or_recomputed_after_all_founders_have_left(m
 
 @pytest.mark.slow
 def test_entry_backfill_is_not_limited_by_the_scan_rate(monkeypatch):
-    monkeypatch.setattr(history_scan, "MAX_STRIPE_BYTES", 0)  # Two epochs per tick, as with deltas of over 5.6 MB.
+    monkeypatch.setattr("loom_mesh.storage.layout.MAX_STRIPE_BYTES", 0)  # Two epochs per tick, as from 5.6 MB on.
     simulation = start_mesh(OLD_EPOCHS[-1] + 8)
     joiner = simulation.admit_host()
     assert wait_for_registration(simulation, joiner)

@@ -17,7 +17,6 @@ from loom_mesh.chain.audit_records import AuditCase
 from loom_mesh.chain.parts import Part, Slice, create_topic
 from loom_mesh.chain.records import Mismatch, MissingInputs, Operation, SketchOpening, Verdict
 from loom_mesh.errors import ChainError
-from loom_mesh.exchange.effects import SketchPublished
 from loom_mesh.learning.interface import Learner
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.chunks import MERGE_INPUT_STREAM, Chunk, ChunkKey, ChunkRequest, ChunkStatus
@@ -78,9 +77,9 @@ class MergeAuditor:
         if self._local.config.audit_fraction:
             self._store.add_merge(self._local.state, epoch, inputs)
 
-    def retain_sketch(self, sketch: SketchPublished) -> None:
+    def retain_sketch(self, epoch: int, group: int, parts: Sequence[Part]) -> None:
         if self._local.config.audit_fraction:
-            self._store.add_sketch(self._local.state, sketch.epoch, sketch.group, sketch.parts)
+            self._store.add_sketch(self._local.state, epoch, group, parts)
 
     def handle_message(self, sender: int, message: ChunkMessage) -> None:
         if isinstance(message, ChunkRequest):

@@ -10,7 +10,6 @@ from loom_mesh.chain.records import list_part_digests
 from loom_mesh.chain.state import ChainState
 from loom_mesh.errors import ChainError
 from loom_mesh.storage.archive import Archive
-from loom_mesh.sync.history.scan import split_stripes
 
 MAX_REQUESTED_STRIPE_COUNT = 4  # The requests of clients wait in the same queue.
 
@@ -38,7 +37,7 @@ def find_missing_bases(archive: Archive, state: ChainState, case: AuditCase) -> 
             delta_epochs.update([epoch] * (not all(map(archive.store.has_blob, list_part_digests(entry.manifest)))))
     if not (entry_epochs or delta_epochs or needs_snapshot):
         return _find_missing_state(archive, start_epoch)
-    stripes = split_stripes(layout, range(min(delta_epochs, default=0), max(delta_epochs, default=-1) + 1))
+    stripes = layout.split_stripes(range(min(delta_epochs, default=0), max(delta_epochs, default=-1) + 1))
     first_epochs = filter(None, (next(filter(delta_epochs.__contains__, stripe), None) for stripe in stripes))
     requested_epochs = list(itertools.islice(first_epochs, MAX_REQUESTED_STRIPE_COUNT))
     return MissingBases(list(entry_epochs.values()), requested_epochs, served_epoch if needs_snapshot else None)

@@ -39,7 +39,9 @@ class Pipeline:
         effects.subscribe(BodyCompleted, self._handle_body)
         effects.subscribe(DeltaProgress, lambda effect: self._handle_delta_progress(effect.epoch))
         effects.subscribe(MergeStarted, lambda merge: services.merge_auditor.retain_inputs(merge.epoch, merge.inputs))
-        effects.subscribe(SketchPublished, services.merge_auditor.retain_sketch)
+        effects.subscribe(
+            SketchPublished, lambda item: services.merge_auditor.retain_sketch(item.epoch, item.group, item.parts)
+        )
         effects.subscribe(WriteVoteLog, self._write_vote_log)
         effects.subscribe(ViewEntered, lambda effect: self._membership.handle_view(effect.view))
         effects.subscribe(ViewEntered, lambda effect: self._exchange.handle_view(effect.view))

@@ -11,6 +11,8 @@ SNAPSHOT_BYTES_PER_PARAMETER = 3.3
 SNAPSHOT_WRITE_BYTES_PER_SECOND = 200e9 / 86_400  # A consumer SSD of 600 TBW lasts eight years.
 SNAPSHOT_DISK_BYTES = 10e9
 MIN_RETAINED_SNAPSHOT_COUNT = 2
+MAX_STRIPE_EPOCHS = 32
+MAX_STRIPE_BYTES = 16 << 20
 MAX_RETAINED_SNAPSHOT_COUNT = 6
 NODES_PER_COHORT = 32
 STATES_PER_SEGMENT = 8
@@ -50,6 +52,11 @@ class StorageLayout:
     def list_segments(self, last_epoch: int) -> list[range]:
         epochs = range(1, last_epoch + 1)
         return [epochs[start : start + self.segment_epochs] for start in range(0, last_epoch, self.segment_epochs)]
+
+    def split_stripes(self, epochs: range) -> list[range]:
+        """A stripe is the unit in which deltas are checked and repaired."""
+        length = max(2, min(MAX_STRIPE_EPOCHS, MAX_STRIPE_BYTES // self.epoch_bytes))
+        return [epochs[index : index + length] for index in range(0, len(epochs), length)]
 
     def find_state_epoch(self, epoch: int, latest_epoch: int) -> int:
         """Return the latest epoch before `epoch` whose state stays stored for about one more segment."""

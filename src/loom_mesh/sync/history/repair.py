@@ -153,7 +153,7 @@ class History:
         if epoch == 0:
             holding = history_scan.INTACT_WEIGHTS
         elif needs_delta:
-            holding = Holding(history_scan.split_stripes(layout, epochs)[0], Content.INTACT_DELTAS)
+            holding = Holding(layout.split_stripes(epochs)[0], Content.INTACT_DELTAS)
         else:
             holding = Holding(epochs, Content.PROOFS)
         if not any(epoch in other.epochs and other.content >= holding.content for other in self._requests):

@@ -29,8 +29,6 @@ from loom_mesh.sync.history.replicas import (
 from loom_mesh.sync.history.scarcity import compute_repair_share, find_scarce_epochs
 from loom_mesh.sync.streams import Stream
 
-MAX_STRIPE_EPOCHS = 32
-MAX_STRIPE_BYTES = 16 << 20
 MAX_WEIGHT_CHUNK_COUNT = 64  # In one step of a repair.
 
 
@@ -83,7 +81,7 @@ def iterate_holdings(
     others: list[range] = []
     for epochs in layout.list_segments(state.epoch):
         is_assigned = keeps_history or is_replica(state, seed, epochs.start - 1)
-        (assigned if is_assigned else others).extend(split_stripes(layout, epochs))
+        (assigned if is_assigned else others).extend(layout.split_stripes(epochs))
     retention_start = layout.find_retention_start(state.epoch)
     presence_epochs = sorted(state.accounts[node_id].presence_epoch for node_id in state.registry)
 
@@ -119,7 +117,7 @@ def list_extra_deltas(layout: StorageLayout, state: ChainState, seed: bytes) -> 
         stripe
         for epochs in layout.list_segments(state.epoch)
         if is_delta_holder(layout, state, seed, epochs.start - 1) and not is_replica(state, seed, epochs.start - 1)
-        for stripe in split_stripes(layout, epochs)
+        for stripe in layout.split_stripes(epochs)
     ]
     stripes.sort(key=lambda stripe: compute_rank(seed, stripe.start))
     return [Holding(stripe, Content.DELTAS) for stripe in stripes]
@@ -148,14 +146,8 @@ def split_holdings(layout: StorageLayout, missing: EpochSet) -> list[Holding]:
         if stop := (missing.entries & mask).bit_length():
             holdings.append(Holding(range(epochs.start, stop), Content.PROOFS))
         for delta_epochs in iterate_epoch_ranges(missing.deltas & mask):
-            holdings += [Holding(stripe, Content.DELTAS) for stripe in split_stripes(layout, delta_epochs)]
+            holdings += [Holding(stripe, Content.DELTAS) for stripe in layout.split_stripes(delta_epochs)]
     return sorted(holdings, key=lambda holding: holding.content)
-
-
-def split_stripes(layout: StorageLayout, epochs: range) -> list[range]:
-    """A stripe is the unit in which deltas are checked and repaired."""
-    length = max(2, min(MAX_STRIPE_EPOCHS, MAX_STRIPE_BYTES // layout.epoch_bytes))
-    return [epochs[index : index + length] for index in range(0, len(epochs), length)]
 
 
 def find_missing_data(replica: LedgerReplica, state: ChainState, holding: Holding) -> MissingData:
