@@ -292,3 +292,15 @@ def test_full_nodes_of_a_large_mesh_take_a_late_delta_instead_of_the_default_blo
     assert simulation.run_to_epoch(6)
     entry = simulation.monitor.chain[6].entry
     assert entry.certificate.topic.index == 0 and entry.manifest
+
+
+@pytest.mark.parametrize("is_degraded", [False, True])
+def test_full_voter_serves_the_parts_of_an_overdue_block_only_near_a_bare_quorum(monkeypatch, is_degraded):
+    simulation, core = start_large_mesh(monkeypatch, {Topic(Kind.PREPARE, 6, index) for index in range(3)})
+    monkeypatch.setattr(network_upkeep, "MIN_NODE_COUNT", 128)
+    run_to_view(simulation, core, 1)
+    monkeypatch.setattr(core.consensus._aggregators.vote_tree, "is_degraded", is_degraded)
+    core._lifecycle._network.handle_tick(False, core.local.timing.epoch_seconds)
+    budget = core.transport.budget
+    core.transport.sent_bytes += budget.get_available_bytes(TrafficAccount.RETRY)
+    assert budget.try_spend(TrafficAccount.BLOCK_DATA, 500) == is_degraded

@@ -160,7 +160,7 @@ class TrafficBudget:
         self.on_allowance()
 
     def set_lacking_block_data(self, is_lacking: bool) -> None:
-        """While this node's vote waits for a part in an overdue window, BLOCK_DATA has the level of RELAYING."""
+        """While a needed vote waits for a part in an overdue window, BLOCK_DATA has the level of RELAYING."""
         was_lacking, self._lacks_block_data = self._lacks_block_data, is_lacking
         if is_lacking and not was_lacking:
             self.on_allowance()
