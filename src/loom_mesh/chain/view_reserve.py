@@ -22,7 +22,6 @@ LEADER_VIEW_SECONDS, DEFAULT_PHASE_SECONDS = 24, 9  # The funded duration of eac
 # Bytes per second: of statuses and polls, of the keepalives of one path, and of all first contacts at a public node.
 UPKEEP_RATE, KEEPALIVE_RATE, PUBLIC_UPKEEP_RATE = 50, 2.5, 170
 ROOT_PATH_COUNT = 25  # From the origins of certificates, the core and the next leaders.
-TURNOVER_BYTES = 2500  # The heartbeats and statuses of voters that have the commit certificate before their aggregator.
 REPORT_FACTOR = 2  # On a healthy topic's reports. In a later view, the votes arrive over a longer time.
 ACKNOWLEDGEMENT_BYTES = 70
 OUTLINE_SHARE = 1 / 6  # Of a body, for the ids of its operations.
@@ -73,4 +72,4 @@ def sum_view_reserve(tree: VoteTree, node: NodeLoad, body_bytes: int, topics: Se
             voter_bytes += node.child_count * message_bytes
         aggregator_bytes += outbound_bytes + inbound_bytes
     template_bytes = bool(voter_bytes) * proposal_bytes  # The next epoch's follows the lock.
-    return ViewReserve(voter_bytes + template_bytes, aggregator_bytes + bool(aggregator_bytes) * TURNOVER_BYTES)
+    return ViewReserve(voter_bytes + template_bytes, aggregator_bytes)
