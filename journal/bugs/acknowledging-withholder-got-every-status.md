@@ -13,3 +13,5 @@ We compared this with turning from the first status on (46 s), from the third (4
 **Still open.** With the first of those variants, the slowest epoch of 40 seeds exceeded a minute on seeds 18 and 21, with 70 and 65 s. Before the fix it did on three.
 
 **Test.** `tests/consensus/test_bare_quorum.py`.
+
+**Later,** a review found that the turn followed the attempt, which restarts with each certificate and skips in a retried round. So one aggregator could still get every status. The one with the fewest statuses in the epoch now gets the next.
