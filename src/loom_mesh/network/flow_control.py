@@ -122,8 +122,10 @@ class FlowControl:
         )
         if not (closed_account := self._budget.find_closed_account() if is_receiving else None):
             return
+        reserve = self._budget.node_reserve  # An aggregator's covers no further epoch's inputs.
+        is_reserve_due = self._budget.is_overdue and reserve and reserve.aggregator_bytes
         for session, account in list(self._parents.items()):
-            if closed_account <= account:
+            if closed_account <= (TrafficAccount.BLOCK_DATA if is_reserve_due else account):
                 del self._parents[session]
                 sender = self._senders.setdefault(session, _Sender(TrafficAccount.BLOCK_DATA))
                 sender.is_parent, sender.last_account = True, max(sender.last_account, TrafficAccount.BLOCK_DATA)
