@@ -255,3 +255,10 @@ def test_aggregator_whose_overdue_vote_lacks_a_part_may_spend_its_reserve_on_it(
     budget.set_lacking_block_data(True)
     assert budget.find_closed_account() > TrafficAccount.BLOCK_DATA
     assert budget.get_available_bytes(TrafficAccount.BLOCK_DATA) == 5000
+
+
+def test_later_parts_and_operations_leave_room_for_the_due_ones(budget, counters):
+    budget.set_view_reserve(30_000)
+    budget.due_bytes, counters.received_bytes = 15_000, 68_000
+    assert budget.find_closed_account() is TrafficAccount.BLOCK_DATA
+    assert budget.get_available_bytes(TrafficAccount.MEMBERSHIP) == 500

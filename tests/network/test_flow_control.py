@@ -2,6 +2,7 @@
 
 import pytest
 
+from loom_mesh.chain.byte_table import ViewReserve
 from loom_mesh.network import wire
 from loom_mesh.network.budget import TrafficAccount
 from loom_mesh.network.interface import Priority
@@ -211,10 +212,17 @@ def test_grants_leave_after_the_event_that_starts_the_window(network, revoked_pa
 
 
 @pytest.mark.parametrize(
-    ("window_count", "full_account", "is_revoked"),
-    [(0, TrafficAccount.BLOCK_DATA, True), (1, TrafficAccount.BLOCK_DATA, False), (1, TrafficAccount.RELAYING, True)],
+    ("window_count", "full_account", "aggregator_bytes", "is_revoked"),
+    [
+        (0, TrafficAccount.BLOCK_DATA, 0, True),
+        (1, TrafficAccount.BLOCK_DATA, 0, False),
+        (1, TrafficAccount.RELAYING, 0, True),
+        (1, TrafficAccount.BLOCK_DATA, 30_000, True),
+    ],
 )
-def test_parents_lose_their_credit_before_they_push_their_next_parts(network, window_count, full_account, is_revoked):
+def test_parents_lose_their_credit_before_they_push_their_next_parts(
+    network, window_count, full_account, aggregator_bytes, is_revoked
+):
     receiver, parents = network.add_host(), [network.add_host() for _ in range(12)]
     receiver.endpoint.budget.set_view_reserve(30_000)
     route_messages(receiver)
@@ -229,6 +237,11 @@ def test_parents_lose_their_credit_before_they_push_their_next_parts(network, wi
     assert push_parts() == len(parents)
     for _ in range(window_count):
         receiver.endpoint.budget.start_window(1)
+    if aggregator_bytes:
+        receiver.endpoint.budget.node_reserve, receiver.endpoint.budget.is_overdue = (
+            ViewReserve(0, aggregator_bytes),
+            True,
+        )
     receiver.endpoint.sent_bytes += receiver.endpoint.budget.get_available_bytes(full_account)
     send_requests(network.add_host(), receiver, TrafficAccount.FINALITY, 1)
     part_count = len(receiver.payloads)

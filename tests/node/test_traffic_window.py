@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from loom_mesh.chain.planner import Plan
 from loom_mesh.chain.records import Kind, Topic
 from loom_mesh.chain.thresholds import VIEWS_PER_ROUND
 from loom_mesh.consensus.hotstuff import Consensus
@@ -304,3 +305,20 @@ def test_full_voter_serves_the_parts_of_an_overdue_block_only_near_a_bare_quorum
     budget = core.transport.budget
     core.transport.sent_bytes += budget.get_available_bytes(TrafficAccount.RETRY)
     assert budget.try_spend(TrafficAccount.BLOCK_DATA, 500) == is_degraded
+
+
+def test_full_nodes_of_a_large_mesh_receive_and_push_the_merged_delta_without_credit(monkeypatch):
+    """All nodes fill their windows once the merges of the open block have begun."""
+    monkeypatch.setattr(network_upkeep, "MIN_NODE_COUNT", 10)
+    monkeypatch.setattr(Plan, "is_reserve_short", lambda *_: True)
+    monkeypatch.setattr(network_upkeep.NetworkUpkeep, "_unblock_delta", lambda _: None, raising=False)
+    mesh = {"payload_bytes": 4000, "group_count": 4, "max_direct_group_count": 1, "max_hostile_fraction": 0}
+    simulation = Simulation(create_small_config(mesh, node_count=16, training_seconds=20, merge_seconds=3))
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(7))
+    cores, events = [host.process.core for host in simulation.hosts], simulation.monitor.records.events
+    assert simulation.run_until(lambda: any(item.name == "merged" and item.fields["epoch"] == 8 for item in events))
+    for core in cores:
+        core.transport.sent_bytes += core.transport.budget.get_available_bytes(TrafficAccount.CONSENSUS)
+    assert simulation.run_to_epoch(8)
+    chain = simulation.monitor.chain
+    assert chain[8].entry.certificate.topic.index == 0 and len(chain[8].entry.manifest) == len(chain[7].entry.manifest)

@@ -17,6 +17,7 @@ from loom_mesh.chain.tree_builder import Tree
 from loom_mesh.exchange.peers import BACKUP_COUNT, PeerSelector
 from loom_mesh.exchange.streams import (
     Route,
+    get_attestation_stream,
     get_output_stream,
     is_attestation_stream,
     is_merged_stream,
@@ -168,7 +169,28 @@ class Channel:
 
     def start_window(self, max_upload_bytes: int) -> None:
         self._window_start_bytes, self._max_upload_bytes = self.server.sent_data_bytes, max_upload_bytes
+        self.reserve_due_bytes()
         self.server.start_window()
+
+    def is_due(self, key: ChunkKey) -> bool:
+        """Return whether `key` is a merge's result or attestation for the open block of a large mesh.
+
+        Its pushes need no credit and are never refused. The mergers fill together, and a quorum needs their votes.
+        """
+        state = self.local.state
+        if key.index != state.epoch + 1 or not self.local.plan.is_reserve_short(len(state.registry)):
+            return False
+        if is_attestation_stream(key.stream):
+            return key.stream >= get_attestation_stream(state.assignments[0].era.group_count)
+        return is_merged_stream(key.stream, state)
+
+    def reserve_due_bytes(self) -> None:
+        """Keep room for the due parts that this node has yet to receive and push, until the first view fails."""
+        epoch = self.local.state.epoch + 1
+        sizes = {ChunkKey(stream, epoch): route.max_bytes for stream, route in self._routes.items()}
+        keys = (key for key in sizes if is_output_stream(key.stream) and key in self._trees and key not in self._chunks)
+        byte_count = sum(sizes[key] * (1 + self.server.count_leases(key)) for key in keys if self.is_due(key))
+        self._transport.budget.due_bytes = 0 if self.has_failed_view else byte_count
 
     def add_route(self, stream: int, epoch: int, tree: Tree, max_bytes: int) -> Route:
         self._routes[stream] = Route(ChunkKey(stream, epoch), tree, max_bytes)
@@ -260,6 +282,8 @@ class Channel:
         versioned_key = msgspec.structs.replace(route.key, digest=version)
         is_first = route.key not in self._chunks
         self._chunks[route.key] = self._chunks[versioned_key] = data
+        if self.is_due(route.key):
+            self.reserve_due_bytes()
         if sender == self.node_id:
             self.resolver.cancel_fetch(route.key, is_computed=sender in route.tree.producers)
         self.server.publish_chunk(route.key if is_first else versioned_key, sender, self._find_leader(route.key.index))
@@ -267,8 +291,12 @@ class Channel:
     def send_chunk(self, receivers: Sequence[int], key: ChunkKey, record: Record) -> None:
         """Send `record` without a lease, as the origin of a chunk does to the roots of its tree."""
         self.outbox.send_message(
-            receivers, Chunk(key, msgspec.msgpack.encode(record)), TrafficAccount.CONSENSUS, self._get_priority(key)
+            receivers, Chunk(key, msgspec.msgpack.encode(record)), self.get_vote_account(key), self._get_priority(key)
         )
+
+    def get_vote_account(self, key: ChunkKey) -> TrafficAccount:
+        """Return the account of the attestation `key`, and of the votes for it."""
+        return TrafficAccount.DECISION if self.is_due(key) else TrafficAccount.CONSENSUS
 
     def handle_lease(self, sender: int, lease: ChunkLease, max_upload_bytes: float) -> None:
         """Accept a scheduled child, or any other node while all leases stay below `max_upload_bytes`."""
@@ -353,8 +381,8 @@ class Channel:
 
     def _get_account(self, key: ChunkKey) -> TrafficAccount:
         """Parts can use up their account. Attestations, which have few holders, must still pass."""
-        if is_attestation_stream(key.stream):
-            return TrafficAccount.CONSENSUS
+        if is_attestation_stream(key.stream) or self.is_due(key):
+            return self.get_vote_account(key)
         return TrafficAccount.BLOCK_DATA if self._is_funded(key) else TrafficAccount.EXCHANGE
 
     def _is_funded(self, key: ChunkKey) -> bool:

@@ -117,6 +117,7 @@ class TrafficBudget:
         self._usual_samples = deque([int(byte_table.USUAL_SHARE * limit_bytes)], maxlen=USUAL_SAMPLE_COUNT)
         self._role_samples = self._usual_samples.copy()  # Without transfers of parts and catch-up.
         self.role_bytes: int | None = None  # The same by the byte table. None: no other node can upload in its place.
+        self.due_bytes = 0  # Of the open block's parts that no credit stops. Operations and other parts leave them.
         self.sync_guarantee_bytes = 0  # SYNC may spend them even if the epoch's usual traffic leaves none spare.
         # What the peers with credit can still send before a revocation reaches them.
         self.voter_exposure_bytes = self.other_exposure_bytes = 0
@@ -216,10 +217,11 @@ class TrafficBudget:
     def find_closed_account(self) -> TrafficAccount | None:
         """Return the first account for which peers get no credit. They get none for any later one either."""
         free_bytes = self._count_free_bytes() - int(REVOCATION_SHARE * self._limit_bytes)
-        if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE):
+        if free_bytes > self._get_reserve_bytes(TrafficAccount.EXCHANGE) + self.due_bytes:
             return None
         open_count = max(TrafficAccount.FINALITY, self._count_lifted_accounts())
-        return next(item for item in _LIMITS if item > open_count and free_bytes <= self._get_reserve_bytes(item))
+        accounts = (item for item in _LIMITS if item > open_count and free_bytes <= self._get_reserve_bytes(item))
+        return next(accounts, None)
 
     def get_available_bytes(self, account: TrafficAccount) -> int:
         byte_count = self._count_regular_bytes(account)
@@ -312,6 +314,7 @@ class TrafficBudget:
         # The copies of a timely lock leave just before it ends the reserve.
         is_replaceable = limits.is_replaceable and (self.is_overdue or account is not TrafficAccount.RELAYING)
         free_bytes = self._count_free_bytes() - self._count_level_bytes(share, limits.spending_exposure, is_replaceable)
+        free_bytes -= self.due_bytes * (account is TrafficAccount.MEMBERSHIP)
         if account is TrafficAccount.RESYNC:
             return free_bytes + max(0, self._get_lag_bytes() - spent_bytes)
         return min(free_bytes, self._count_max_bytes(account) - spent_bytes)
@@ -333,9 +336,9 @@ class TrafficBudget:
         if self._is_block_data_urgent() and account <= TrafficAccount.BLOCK_DATA:
             account = min(account, TrafficAccount.RELAYING)  # Credit covers all more urgent accounts.
         limits = _LIMITS[account]
-        return self._count_level_bytes(
-            limits.reserve_share, limits.credit_exposure, account >= TrafficAccount.BLOCK_DATA
-        )
+        is_replaceable = account >= TrafficAccount.BLOCK_DATA
+        level_bytes = self._count_level_bytes(limits.reserve_share, limits.credit_exposure, is_replaceable)
+        return level_bytes + self.due_bytes * (account is TrafficAccount.BLOCK_DATA)
 
     def _count_level_bytes(self, share: float, exposure: _Exposure, is_replaceable: bool) -> int:
         """Return the free bytes at a level that leaves `share` of the common reserve, and room for `exposure`."""

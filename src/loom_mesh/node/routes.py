@@ -2,9 +2,16 @@
 
 from loom_mesh.chain.exchange_plan import DELTAS_PER_WINDOW
 from loom_mesh.chain.records import Certificate, Kind
-from loom_mesh.exchange.streams import is_output_stream
+from loom_mesh.exchange.streams import get_attestation_stream, is_output_stream
 from loom_mesh.network.budget import TrafficAccount
-from loom_mesh.network.chunks import FIRST_EXCHANGE_STREAM, MERGE_INPUT_STREAM, Chunk, ChunkAction, ChunkRequest
+from loom_mesh.network.chunks import (
+    FIRST_EXCHANGE_STREAM,
+    MERGE_INPUT_STREAM,
+    Chunk,
+    ChunkAction,
+    ChunkKey,
+    ChunkRequest,
+)
 from loom_mesh.network.interface import Peer
 from loom_mesh.network.messages import (
     Acknowledgement,
@@ -98,7 +105,9 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
         services.exchange.handle_message(node_id, message)
 
     def get_exchange_account(message: ChunkMessage) -> TrafficAccount | None:
-        """The parts of all epochs need the same credit. One that waited would only fill the next window."""
+        """The parts of all epochs need the same credit, unless they are due. Waiting would fill the next window."""
+        if isinstance(message, Chunk) and services.exchange.is_due(message.key):
+            return TrafficAccount.FINALITY
         is_request = isinstance(message, ChunkRequest) and message.action != ChunkAction.CANCEL
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
         return TrafficAccount.BLOCK_DATA if is_request or is_part else None
@@ -106,8 +115,10 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
     def get_result_account(vote: ResultVote) -> TrafficAccount | None:
         """A whole slice of the next blocks waits for the votes of a merge, and their collectors fill first."""
         state = services.local.state
-        is_due = vote.role >= state.assignments[0].era.group_count and vote.epoch <= state.epoch + DELTAS_PER_WINDOW
-        if is_due and services.local.plan.is_reserve_short(len(state.registry)):
+        if services.exchange.is_due(ChunkKey(get_attestation_stream(vote.role), vote.epoch)):
+            return TrafficAccount.FINALITY
+        is_merge = vote.role >= state.assignments[0].era.group_count and vote.epoch <= state.epoch + DELTAS_PER_WINDOW
+        if is_merge and services.local.plan.is_reserve_short(len(state.registry)):
             return TrafficAccount.RELAYING
         return TrafficAccount.RETRY if vote.is_retry else None
 

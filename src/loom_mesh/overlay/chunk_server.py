@@ -244,7 +244,7 @@ class ChunkServer(Generic[PeerId]):
             is_refused = is_part and self._transport.is_throttled(receiver.transport_key, TrafficAccount.BLOCK_DATA)
             if data is None:
                 self._outbox.send_to_peer(receiver, ChunkStatus(key, True), account, self._get_priority(key))
-            elif is_refused or byte_count + self._count_reserved_bytes(key) > available_bytes:
+            elif is_refused or byte_count + is_part * self._count_reserved_bytes(key) > available_bytes:
                 self._deferred_pushes.append((peer, key))
                 if is_refused:  # The receiver's window can start a moment after this node's.
                     delay = max(MIN_RETRY_SECONDS, MIN_QUEUE_BYTES / self._transport.uplink_bytes_per_second)
