@@ -313,6 +313,7 @@ def test_full_nodes_of_a_large_mesh_receive_and_push_the_merged_delta_without_cr
     monkeypatch.setattr(Plan, "is_reserve_short", lambda *_: True)
     monkeypatch.setattr(network_upkeep.NetworkUpkeep, "_unblock_delta", lambda _: None, raising=False)
     mesh = {"payload_bytes": 4000, "group_count": 4, "max_direct_group_count": 1, "max_hostile_fraction": 0}
+    mesh["era_epochs"] = 256  # The leases of a new era need credit.
     simulation = Simulation(create_small_config(mesh, node_count=16, training_seconds=20, merge_seconds=3))
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(7))
     cores, events = [host.process.core for host in simulation.hosts], simulation.monitor.records.events

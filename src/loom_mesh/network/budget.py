@@ -311,7 +311,7 @@ class TrafficBudget:
             return self._window_limit_bytes - spent_bytes
         # The common reserve would keep room for views that have failed already.
         share = 0 if account is TrafficAccount.RELAYING and self.node_reserve else limits.reserve_share
-        # The copies of a timely lock leave just before it ends the reserve.
+        # In a timely epoch, an aggregator has few copies to relay.
         is_replaceable = limits.is_replaceable and (self.is_overdue or account is not TrafficAccount.RELAYING)
         free_bytes = self._count_free_bytes() - self._count_level_bytes(share, limits.spending_exposure, is_replaceable)
         free_bytes -= self.due_bytes * (account is TrafficAccount.MEMBERSHIP)

@@ -194,9 +194,12 @@ class Broadcast:
         account = TrafficAccount.DECISION if upward else TrafficAccount.RELAYING
         account = TrafficAccount.FINALITY if sender is None else account
         on_refused = functools.partial(self._handle_refusal, announcement)
+        # A lock of view 0 ends the reserve for failed views, but only after its copies have left.
+        is_first_lock = (announcement.topic.kind, announcement.topic.index) == (Kind.PREPARE, 0)
+        relay_account = TrafficAccount.DECISION if is_first_lock else TrafficAccount.RELAYING
         for node in receivers:
             is_replaceable = self._is_reserve_short() and not (sender is None and node in upward)
-            copy_account = TrafficAccount.RELAYING if is_replaceable else account
+            copy_account = relay_account if is_replaceable else account
             self._outbox.send_message([node], message, copy_account, Priority.BROADCAST, on_refused=on_refused)
         if not isinstance(message, Certificate):
             topic, digest = announcement.topic, _get_body_digest(message)
