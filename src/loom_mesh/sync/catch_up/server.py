@@ -82,9 +82,8 @@ class SyncServer:
         self._downloads: dict[bytes, _Download] = {}
         self._urgent_bytes: Counter[bytes] = Counter()
         self._download_bytes: Counter[bytes] = Counter()
-        self._outbox, genesis = outbox, archive.rules.genesis
-        daily_bytes = genesis.config.mesh.daily_traffic_bytes
-        self._allowance = DailyAllowance(daily_bytes, genesis.plan, transport, outbox.time) if daily_bytes else None
+        self._outbox, daily_bytes = outbox, archive.rules.genesis.config.mesh.daily_traffic_bytes
+        self._allowance = DailyAllowance(daily_bytes, transport, outbox.time) if daily_bytes else None
         self._refusal_counts: Counter[bytes] = Counter()
         self._voter_bytes: Counter[bytes] = Counter()
         self._copy_counts: Counter[tuple[bytes, bytes | ChunkKey]] = Counter()  # By peer, and digest or key.
