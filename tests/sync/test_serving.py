@@ -100,17 +100,26 @@ def test_snapshot_is_retained_while_it_is_requested():
     assert simulation.run_until(lambda: 4 not in server.disk.list_snapshots())
 
 
+def withhold_deltas(server):
+    estimate_size = server._chunks.estimate_size
+    server._chunks.estimate_size = lambda key: None if key.stream == Stream.DELTA else estimate_size(key)
+
+
 @pytest.mark.slow
-def test_outbound_only_nodes_serve_a_joiner():
+@pytest.mark.parametrize("stream", [Stream.SNAPSHOT, Stream.DELTA], ids=["snapshot", "deltas"])
+def test_outbound_only_nodes_serve_a_joiner(stream):
+    """Nine public nodes come first and suffice for the deltas, so in that case they withhold them."""
     simulation, servers = Simulation(create_small_config(node_count=12, outbound_only_fraction=0.25)), set()
     simulation.run_to_epoch(40)
 
     def record_server(host, message_type, message, byte_count):
-        if isinstance(message, Chunk) and message.key.stream == Stream.DELTA:
+        if isinstance(message, Chunk) and message.key.stream == stream:
             servers.add(host)
 
     for host in simulation.hosts:
         host.process.endpoint.on_datagram_sent = functools.partial(record_server, host)
+        if stream == Stream.DELTA and not host.link.is_outbound_only:
+            withhold_deltas(host.process.core.services.sync.server)
     joiners = [simulation.admit_host() for _ in range(3)]
     assert all(wait_for_registration(simulation, joiner) for joiner in joiners)
     assert any(host.link.is_outbound_only for host in servers)
