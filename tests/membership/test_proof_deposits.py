@@ -57,6 +57,17 @@ def test_node_that_returns_without_its_store_gets_all_credit():
     assert task_count + 1 not in list_credited_epochs(simulation, owner)
 
 
+def test_node_that_crashes_amid_its_tasks_and_returns_without_its_store_gets_all_credit():
+    simulation = start_simulation()
+    assert simulation.run_to_epoch(10)
+    simulation.stop_process(owner := simulation.hosts[0])
+    task_count = count_tasks(simulation, owner)
+    assert simulation.run_to_epoch(34)
+    simulation.restart_process(owner, "empty")
+    assert simulation.run_until(lambda: count_tasks(simulation, owner) > task_count + 8)
+    assert set(range(1, task_count + 1)) <= list_credited_epochs(simulation, owner)
+
+
 def test_holder_needs_no_draw_and_keeps_deposits_across_a_restart(monkeypatch):
     monkeypatch.setattr(machine.Membership, "_is_drawn_as_sender", lambda self, state, sender_count: sender_count <= 2)
     simulation = start_simulation()
