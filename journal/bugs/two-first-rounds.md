@@ -25,6 +25,14 @@ Queries that the node's own budget refused also backed off, so a node could ask 
 
 **What failed.** The measured transfer time as the unit: it ranged from 2.7 to 13 s among 16 simulated nodes, and grows with the congestion that it should reveal.
 
-**Cost.** A mesh whose healthy deltas are later than 1.25 units overlaps its exchanges less.
+**Cost.** A mesh whose healthy deltas are later than 1.25 units overlaps its exchanges less. Ten epochs of `restart-240.toml` without its fault took 263 s instead of 237 (simulated, seed 66, one run each).
+
+**240 simulated nodes do not show a gain.** With 20% cut off for 120 s after block 8, they are near a bare quorum, and their votes decide the epochs. Seed 65, one run each; **bold** blocks are default blocks, which were not traced.
+
+| Version | Seconds of blocks 9 and later | Overruns |
+|---|---|---|
+| Before | 48, 40, 69, 47, 39, 33, 33 | 3 |
+| The wait | 43, 43, 57, **89**, 50, **137** | 66 |
+| `521f15fe`, which also funds a late delta's parts beyond their level | 42, 44, 45, 40, 31 | 31 |
 
 **Test.** `test_sketches_wait_for_the_previous_delta_while_deltas_are_late` in `tests/exchange/test_recovery.py`.
