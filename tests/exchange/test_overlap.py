@@ -112,6 +112,9 @@ def test_only_a_heavy_exchange_of_two_rounds_lacks_the_reserve_for_early_sketche
     scenario = read_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml", [SYNTHETIC_DATA])
     plan = create_plan(create_run_config(scenario), scenario.node_count)
     assert service.is_view_reserve_short(plan, plan.exchange, scenario.node_count) == is_short
+    assert service.has_room_for_one_first_round(plan, plan.exchange, scenario.node_count) == (
+        plan.exchange.topology.round_count > 1
+    )
     assert not service.is_view_reserve_short(plan, plan.exchange, MIN_LARGE_MESH_NODE_COUNT - 1)
 
 

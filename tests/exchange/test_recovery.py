@@ -165,6 +165,7 @@ def test_sketches_wait_for_the_previous_delta_while_deltas_are_late(monkeypatch)
         else:
             cast_vote(voter, digest)
 
+    monkeypatch.setattr(service, "has_room_for_one_first_round", lambda *_: True)
     monkeypatch.setattr(service, "is_view_reserve_short", lambda *_: True)
     monkeypatch.setattr(RoleVoter, "cast_vote", cast_late_vote)
     simulation = start_mesh(monkeypatch, lambda *_: False, MESH | {"max_fan_in": 2, "pipeline_depth": 3})
