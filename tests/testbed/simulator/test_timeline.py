@@ -54,19 +54,26 @@ def measure_last_epochs(cpu, epoch_count, seed, **mesh_settings):
     return seconds / 10, token_count / last.state.recent[-1].assignment.era.group_count / seconds
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("first_seconds", "seed", "is_open"), [(0.7, 1, False), (8, 1, False), (0.7, 26, False), (0.7, 36, True)]
-)
-def test_tasks_fill_the_epochs_without_lengthening_them(request, first_seconds, seed, is_open):
+def assert_tasks_fill_epochs(first_seconds, seed):
     network_seconds, _ = measure_last_epochs(CpuConfig(tokens_per_second=1000, task_seconds=0.1), 15, seed)
     cpu = CpuConfig(tokens_per_second=1000)
     seconds, tokens_per_second = measure_last_epochs(cpu, 55, seed, task_seconds=first_seconds, max_task_seconds=60)
-    if is_open:
-        reason = "tasks of a few seconds lengthen the epochs; see journal/bugs/short-tasks-stay-small.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert seconds < 1.25 * network_seconds
     assert tokens_per_second > 850
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("first_seconds", "seed"), [(0.7, 1), (8, 1), (0.7, 26)])
+def test_tasks_fill_the_epochs_without_lengthening_them(first_seconds, seed):
+    assert_tasks_fill_epochs(first_seconds, seed)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/short-tasks-stay-small.md")
+def test_tasks_of_a_few_seconds_lengthen_the_epochs_on_no_seed():
+    """The seeds that have exceeded the limit come first."""
+    for seed in dict.fromkeys([5, 11, 36, *range(45)]):
+        assert_tasks_fill_epochs(0.7, seed)
 
 
 def test_victims_are_chosen_by_role_or_index():
