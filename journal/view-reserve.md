@@ -44,11 +44,13 @@ The cells are overruns, and the worst window in kB (S). The rows are cumulative 
 | The reserve also binds parts, once overdue | | 4; 94 | |
 | It binds from the window's start | 2; 82 | 0; 78 | 4; 94 |
 | Larger sums for roots and public nodes, and a late delta may take the reserve | 5; 92 | | 4; 96 |
-| **No standby while one aggregator answers** | | **0; 80** | **1; 83** |
+| No standby while one aggregator answers | | 0; 80 | 1; 83 |
 | 2.5 kB more for aggregators, not kept | | | 3; 84 |
+| **An overdue aggregator revokes all parents, not only those that have pushed in this window** | | | **0; 80** |
 
-With two silent leaders and a third that equivocates, the last build had at most 76 kB among 1,000 nodes.
-SEEDS
+With two silent leaders and a third that equivocates, the build before the last had at most 76 kB among 1,000 nodes.
+On 24 new seeds of 144 nodes with the benchmark's payload, the build of the third row from the end had 62 to 74 kB on 23, and 83 kB on one. The last change took that seed to 80 kB; the others were not repeated (S).
+[The open block's delta](bugs/full-relays-refused-a-late-delta.md) was exempted from credit after all of these runs.
 
 **Cost.** Four healthy epochs of those 1,000 nodes took 60 s before and 62 s after, and eight of the 240 took 130 and 131 s (S, sums of whole seconds). Healthy epochs of 4,000 nodes were as long as before (R).
 A block of a later view carries fewer operations. A partition of 40% of 240 nodes for 40 s took as long as before, but had one overrun of 0.4% instead of none (S).
@@ -61,8 +63,8 @@ A block of a later view carries fewer operations. A partition of 40% of 240 node
 
 ## What remains
 
-- **This is a sum of estimates, and no proof.** An aggregator that also merges can receive 10 kB of inputs before its revocations arrive. One that replaces a silent set carries twice its topics. Either can exceed the cap
-  by 3% when two or three views fail after their votes. Separate roles would end that.
+- **This is a sum of estimates, and no proof.** An aggregator that also merges can receive 10 kB of inputs before its revocations arrive. One that replaces a silent set carries twice its topics. When two or three views
+  fail after their votes, the margin is therefore 2% among 1,000 nodes, and 4,000 have four times as many such nodes. Separate roles would end that.
 - 4,000 nodes were not simulated, since an epoch took over four minutes. Their views last longer than those above.
 - One token bucket for all later rounds was not built. Any use of it by a full node is an overrun, so it would only slow the round that ends the epoch.
 - `is_view_reserve_short` still decides from an empirical limit whether sketches wait for the lock. A sketch needs its whole group, so one node's room cannot decide.

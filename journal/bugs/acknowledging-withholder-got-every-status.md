@@ -14,4 +14,6 @@ We compared this with turning from the first status on (46 s), from the third (4
 
 **Test.** `tests/consensus/test_bare_quorum.py`.
 
-**Later,** a review found that the turn followed the attempt, which restarts with each certificate and skips in a retried round. So one aggregator could still get every status. The one with the fewest statuses in the epoch now gets the next.
+**Later,** a review found that the turn followed the attempt, which restarts with each round and skips within a retried one. So one aggregator could still get every status there. Retried rounds now count their own turns.
+Turning across all waits of the epoch was tried first. It sent the first status after a certificate to stale aggregators, and the first epoch of `staggered` 19 took 209 s instead of 119, with overruns (simulated, one seed).
+That epoch's default block waited 88 s for full public nodes, which another draw can bring back.

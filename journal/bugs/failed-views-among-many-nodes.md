@@ -6,7 +6,7 @@
 
 **Cause.** All nodes kept one clipped reserve, whatever their roles. Full aggregators refused votes, which lengthened the epoch, and proposals, certificates and reports travelled several times.
 
-**Fix.** [Each node reserves what its own roles need](../view-reserve.md), and refuses no vote. The same fault then had one overrun of 2.5%, so **the bug is reduced, not closed.**
+**Fix.** [Each node reserves what its own roles need](../view-reserve.md), and refuses no vote. The same fault then had no overrun, but only 2% of margin, and 4,000 nodes were not run with it.
 
 **Cost.** Up to 3% of a healthy epoch (simulated), and fewer operations in the block of a later view.
 

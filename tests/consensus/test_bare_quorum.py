@@ -50,9 +50,11 @@ def test_epochs_take_under_a_minute_although_the_only_honest_public_node_is_slow
 
 
 @pytest.mark.parametrize(
-    "attempts", [(0, 1, 2), (0, 0, 0), (2, 4, 8)], ids=["one wait", "three waits", "retried round"]
+    ("attempts", "is_retrying"),
+    [((0, 1, 2), False), ((0, 0, 0), True), ((2, 4, 8), True)],
+    ids=["first round", "three retried rounds", "one retried round"],
 )
-def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch, attempts):
+def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch, attempts, is_retrying):
     """The latest one may withhold the lock."""
     simulation, receivers = Simulation(create_small_config(node_count=16)), []
     assert simulation.run_to_epoch(2)
@@ -62,6 +64,7 @@ def test_statuses_go_to_each_aggregator_that_has_acknowledged_a_vote(monkeypatch
         consensus.handle_message(sender, Acknowledgement(topic, 0, 0, 1))
     monkeypatch.setattr(consensus, "_select_status_receivers", lambda *_: [])
     monkeypatch.setattr(consensus, "_request_missing_messages", receivers.append)
+    monkeypatch.setattr(consensus.instance, "is_retrying_round", lambda: is_retrying)
     for attempt in attempts:
         consensus._send_status(attempt)
     assert receivers == [[7], [3], [7]]
