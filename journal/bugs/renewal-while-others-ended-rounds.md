@@ -11,7 +11,7 @@ and 78, 87, 77 and 77 after; the last two are from a build with a shorter wait. 
 
 **Cost.** If hostile aggregators complete only the timeouts while all honest ones are full, the epoch lasts up to 500 s instead of 170.
 
-**Still open.** Seeds 1 and 5 fill most windows and exceed the cap. Behind NAT, the same wait lengthened three of four epochs by 57 to 161 s, so it does not apply there. With five public nodes, three failed rounds keep the cap on
+**Still open.** Seeds 1 and 5 filled most windows and exceeded the cap; seed 1 has passed since a later change redrew it. Behind NAT, the same wait lengthened three of four epochs by 57 to 161 s, so it does not apply there. With five public nodes, three failed rounds keep the cap on
 three of nine seeds, and the others reach 84 to 91 kB. Seed 4 of that test passes again by its draw, not by a fix.
 
 **Tests.** That one, and `test_full_window_keeps_its_limit_while_other_nodes_end_the_rounds_but_not_for_good`.

@@ -104,7 +104,7 @@ def measure_failed_rounds(monkeypatch, outbound_only_fraction, failure_count, se
         (0, 3, 0, False),
         (0.8, 1, 0, False),
         (0, 6, 0, False),
-        (0, 6, 1, True),
+        (0, 6, 1, False),
         (0.8, 3, 4, False),
         (0.8, 3, 0, False),
         (0.8, 3, 3, True),

@@ -173,16 +173,22 @@ class Channel:
         self.server.start_window()
 
     def is_due(self, key: ChunkKey) -> bool:
-        """Return whether `key` is a merge's result or attestation for the open block of a large mesh.
+        """Return whether `key` is a merge's result or attestation for the open block of a large mesh, or critical.
 
         Its pushes need no credit and are never refused. The mergers fill together, and a quorum needs their votes.
         """
         state = self.local.state
         if key.index != state.epoch + 1 or not self.local.plan.is_reserve_short(len(state.registry)):
-            return False
+            return self.is_critical(key)
         if is_attestation_stream(key.stream):
             return key.stream >= get_attestation_stream(state.assignments[0].era.group_count)
         return is_merged_stream(key.stream, state)
+
+    def is_critical(self, key: ChunkKey) -> bool:
+        """Return whether `key` is for the open block of a small mesh whose quorum may need every running node."""
+        state = self.local.state
+        is_open = key.index == state.epoch + 1 and not self.local.plan.is_reserve_short(len(state.registry))
+        return is_open and self.peers.is_mesh_degraded
 
     def reserve_due_bytes(self) -> None:
         """Keep room for the due parts that this node has yet to receive and push, until the first view fails."""

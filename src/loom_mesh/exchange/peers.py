@@ -61,6 +61,10 @@ class PeerSelector:
         tree = self._get_vote_tree()
         return select_indispensable_nodes(tree) & _select_spared_nodes(tree)
 
+    @property
+    def is_mesh_degraded(self) -> bool:
+        return self._get_vote_tree().is_degraded
+
     def _get_vote_tree(self) -> VoteTree:
         state = self._local.state
         return create_vote_tree(state, state.registry, self._local.plan.uplink_bytes_per_second)

@@ -108,6 +108,8 @@ def _add_transfer_routes(router: MessageRouter, senders: SenderClasses, services
         """The parts of all epochs need the same credit, unless they are due. Waiting would fill the next window."""
         if isinstance(message, Chunk) and services.exchange.is_due(message.key):
             return TrafficAccount.FINALITY
+        if isinstance(message, ChunkRequest) and services.exchange.is_critical(message.key):
+            return TrafficAccount.FINALITY
         is_request = isinstance(message, ChunkRequest) and message.action != ChunkAction.CANCEL
         is_part = isinstance(message, Chunk) and is_output_stream(message.key.stream)
         return TrafficAccount.BLOCK_DATA if is_request or is_part else None
