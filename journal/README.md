@@ -22,6 +22,8 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Independent checks of the fixes for protocol 4](checks-of-protocol-4.md)
 - [Tasks for short epochs, and the settings of the benchmarks](short-epoch-tasks.md)
 - [Alternating runs against release 0.4.0](against-0.4.0.md)
+- [Faults among 4,000 nodes](faults-among-4000.md)
+- [The same-direction attack on real processes](same-direction-attack.md)
 
 ## Learning
 
@@ -118,6 +120,7 @@ Each entry gives a problem, the options that were measured, and the choice. Entr
 - [Late groups, and the tails of the merges](late-groups.md)
 - [Slots in the tree of the certificates](relay-slots.md)
 - [Sketches leave before the lock](sketch-release.md)
+- [Each node reserves its own way to the default block](view-reserve.md)
 
 ## Transport
 

@@ -12,14 +12,19 @@ Each tester was a model that had written none of the code, and worked for 30 to 
 | Halts and the transport, with a record | `aba7ae2` | Two halts and three regressions | 105 epochs and 12,359 requests behind NAT: no fork, rollback or lost credit. One of 582 windows had 110% of the cap |
 | The upgrade steps and the commands | `828eb46` | Members that refuse `latest`, two faults of split detection, two of `loom plan`, and a gap in the steps | The changelog's steps with seven nodes of 0.4.0 and a pip installation; a discarded successor |
 | The work on speed | `aefa6dac` | Late credit in a trusted mesh, which is older | Tickets and invitations of 0.4.0 after an upgrade and a key rotation; 172 epochs, 19 faults and 12,827 requests behind NAT. It ran no deep tree or hostile leader |
+| The core, with two records of 90 to 142 nodes, NAT and attackers | `3f5b81dc` | Three faults with damaged or empty disks; two gave too little final credit | 491 blocks and 74,067 requests: no fork, lost credit, stale `latest` or false alarm. Five windows had 101 to 106% of the cap. The final replays did not run |
+| Clients and connectors | `3f5b81dc` | Five faults of `credits`, `prepare`, the client and the dashboard | 921 calls during 11 faults, and 75 forged inputs |
+| The operator's tools | `3f5b81dc` | Five faults of migrations, rotations and `credits` | The upgrade of 42 nodes from 0.4.0, with all nine checks and both runs verified; three smaller ones under 46 faults |
+| Deposits, audits and migrations | `6e35cb0c`, `532cfaf1` | Late credit in no range, and a key that 0.4.0 had retired | An upgrade with 24 faults; 13,440 duplicated datagrams. Credit that seemed to be missing was that of replayed tasks without an assignment (rerun once) |
 
-The [bugs](bugs/README.md) have an entry for each fix. The fixes that followed the last five checks have had no further tester.
+The [bugs](bugs/README.md) have an entry for each fix. The latest fixes of each part have had no further tester.
 Nearly all scripts of the finds ran once after their fix, not ten times, and about half of their controls ran.
 
 ## 42 real nodes from 0.4.0
 
 They had 34 homes behind Linux NAT, six kills, an offline member, a ban and a pending adoption (at `d6c7eb1`). The script's last wait never held, so its results were checked afterwards: one successor
 with every epoch, the ban, the adoption and the ports. All 41 members ended above their old credit, and the successor verified. The verification of the old run was stopped at epoch 55 of 84.
+The unchanged script passed whole at `3f5b81dc`, in 24 minutes on three cores.
 
 ## Tests whose expectations changed
 
@@ -40,13 +45,14 @@ The new run id alone failed twelve tests. These pass again by their draws, witho
 
 ## Leads
 
-- `loom doctor` refuses a deleted invitation file, and `--run-id` does not open a discarded successor. The upgrade steps omit a sign-up pool.
+- `--run-id` does not open a discarded successor. The upgrade steps omit a sign-up pool.
 - One mixed-family campaign seed had six empty blocks in a row. The chain registers a newcomer that reaches no public node, and an invitation from a directory names one address per node.
 - `IgnoreSender` is permanent. No honest trigger is known.
 - A leaver stops following upgrades, and `--hours` has no limit in a paused mesh.
 - Attackers that delay their own proofs can suspend the expiry of open tasks, and so grow the state. Captors of a small group can claim a fault, and cause only a notice.
-- A rotation back to an earlier admission key makes its revoked invitations valid again.
+- Until its node starts, a follower's directory can show less credit than before `loom migrate`. An edited `predecessor.epoch` or `open_tasks` may pass its check.
+- A directory that stopped at an upgrade's last block exports the old model without a warning, and `invite` without `--source` accepts a retired key.
+- After 36 of 126 nodes had left, four blocks merged only 3 to 5 of 9 updates. Two nodes lacked their history for over 60 epochs.
 - `loom migrate` without `--members` pins the discovered addresses of public volunteers. It refuses a member that has stored empty blocks and then missed two migrations.
-- `loom replay URL` of an earlier release is bound to its trusted checkpoint only if the server answers two requests alike.
 - The status can quote a local path after an error of a staged release. A request for a part can race with its pruning.
 - With a one-way delay of 2.5 s, twelve blocks in a row were empty, as in release 0.4.0.

@@ -28,7 +28,7 @@ The cut-off nodes needed 50 to 200 s to catch up. 240 nodes show none of this, s
 
 ## The second run: a relapse
 
-Real, the same seed, at `deb4bde6`: with [reserves that join late merges](bugs/README.md), fewer operations and polls after a slow epoch, and [each node's own reserve](view-reserve.md). Healthy epochs were as long as before.
+Real, the same seed, at `deb4bde6`: with [reserves that join late merges](bugs/reserves-joined-too-late.md), fewer operations and polls after a slow epoch, and [each node's own reserve](view-reserve.md). Healthy epochs were as long as before.
 
 | Block | 19 | 20 | 21 | 22 | 23 | 24 | 25 | 26 | 27 | 28 | 29 |
 |---|---|---|---|---|---|---|---|---|---|---|---|

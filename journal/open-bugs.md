@@ -5,35 +5,31 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Bug | Test file | A fix |
 |---|---|---|
 | An isolated quorum of disk snapshots forks | `consensus/test_rollback_check.py` | [Is impossible](bugs/disk-snapshots.md) |
-| A memory snapshot whose clock stands still votes twice | `consensus/test_rollback_check.py` | [Has no signal](bugs/memory-snapshots.md) |
+| A memory snapshot whose clock stands still signs before a peer answers; a quorum of them forks | `consensus/test_rollback_check.py` | [Is partial](bugs/memory-snapshots.md): a confirmation before each signature failed, and no machine with a generation counter was at hand |
+| A restored node signs if all holders of its signatures withhold them | `consensus/test_rollback_check.py` | [Is impossible](bugs/silent-aggregators-hide-rollback.md) |
 | Over half of the trusted keys forge a history; departures leave a hostile third | `chain/test_departure_trust.py` | [Needs the brief's bound](bugs/departure-rate.md) |
 | Under churn, an old epoch has fewer than `f + 1` holders | `sync/test_repair.py` | [Exceeds the uplinks](bugs/delta-holders.md) |
 | A leaver has no path to the remaining node | `sync/test_handover.py` | [Is partial](bugs/handover-without-voters.md): it waits for a bounded time |
 | Restores that ignore `History` lose deltas | `sync/test_sequential_restores.py` | [Cannot stop an erasure](bugs/sequential-restores.md) |
-| A lost store loses unproved credit | `membership/test_late_credit.py` | [Failed once](bugs/lost-store-loses-credit.md); depositing proofs with a neighbor is left |
-| An omitted task whose period gets no receipt has no proof | `chain/test_result_proofs.py` | [Is partial](bugs/omitted-task-lacks-proof.md) |
-| Withheld inputs of a group that leaves cause only a notice | `chain/test_audit_alarms.py` | [Was not tried](audit-alarms.md): fetch them from the producing groups |
-| An observer serves no predecessor | `cli/test_observe.py` | Was not tried |
-| A restart discards the reasons for missing credit | `node/test_status_reporter.py` | Was not tried |
-| A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Is partial](merge-audits.md): forgers no longer know that leader. The rest needs a threshold beacon |
-| A stolen secret decrypts address lookups | `network/test_neighbors.py` | [Kept the cap in simulations, but broke two tests](key-exchange.md#lookups-keep-the-static-keys) |
-| Denial of service by members | `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Was not tried](bugs/remaining-denial-of-service.md) |
+| An omitted task has no proof if no honest partner proves a later one | `chain/test_result_proofs.py` | [Is partial](bugs/omitted-task-lacks-proof.md); commitments in every statement are left to try |
+| Withheld inputs of a group that leaves cause only a notice if a contributor's sketch is missing | `chain/test_audit_alarms.py` | [Is partial](bugs/withheld-inputs-of-leavers.md) |
+| An observer serves no predecessor | `cli/test_observe.py` | Was not tried; [its answer names a member](bugs/observer-promised-earlier-run.md) |
+| A withheld block redraws the sample of merges | `chain/test_audit_cases.py` | [Failed](merge-audits.md): sampling by each node only moves the veto |
+| A stolen secret decrypts address lookups | `network/test_neighbors.py` | [Is partial](bugs/private-address-in-lookup.md): they hold no private address |
+| Denial of service by members | `chain/test_hostile_declarations.py`, `testbed/adversaries/test_remaining_attacks.py` | [Failed or was not tried](bugs/remaining-denial-of-service.md) |
 | The cost of invalid signatures | `testbed/adversaries/test_adaptive.py` | [Failed](bugs/invalid-signature-cost.md) |
 | Quick churn; a departure during two crashes; two of four leave; merging after a restart of all | `membership/test_open_halts.py` | [Failed](bugs/pauses-below-two-thirds.md) |
-| Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is partial](bugs/upgrade-without-founder-quorum.md) |
+| Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is impossible](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 2 of 40 seeds remain |
-| Several dual-stack public nodes that lose their primary route all give up their class | `network/test_dual_stack.py` | [Is partial](bugs/restart-during-family-outage.md): the rest needs a rule of the chain |
 | Leavers behind symmetric NATs stay once the last public node has exited (a regression) | `membership/test_departure_liveness.py` | [Cannot tell that from its restart](bugs/leavers-without-public-node.md) |
-| A full disk on the only public node silences members behind symmetric NATs | `consensus/test_recovery.py` | [Is open](bugs/full-public-node.md) |
 | A late lock costs a third view | `consensus/test_refused_messages.py` | [Is open](failed-views.md) |
 | A newcomer from a snapshot runs no task for up to 63 epochs | `node/test_private_state.py` | [Is open](bugs/newcomer-waits-for-offset-window.md) |
-| Proofs after a migration of 4,000 members take 250 epochs | `chain/test_successor.py` | [Was not tried](bugs/migration-open-credit.md) |
 | Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remained under protocol 3 |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
-| Credit after a failed view | `membership/test_simulated_credit.py` | [Is open](bugs/credit-delay.md) |
-| Credit takes over 39 epochs | `membership/test_late_members.py` | [Is open](late-receipts.md) |
+| Credit of very short tasks in a trusted mesh takes six epochs | `membership/test_simulated_credit.py` | [Is partial](bugs/trusted-credit-delay.md) |
+| A burst of joins costs some nodes four bodies | `membership/test_simulated_membership.py` | [Is partial](bugs/burst-of-joins.md) |
+| The state keeps every key | `membership/test_expiring_operations.py` | Was not tried |
 | The end of a run waits for one audit's replay | `chain/test_final_audits.py` | [Failed](end-of-run.md) |
-| A leader's failed outline keeps joins, receipts and proofs out of two blocks | `membership/test_failed_outline.py` | [Risks a collapse](long-epochs-and-the-cap.md) |
 | A smaller payload can load the mergers more | `chain/test_planner.py` | [Was not tried](merge-latency.md#the-payload) |
 | The cap in pauses, long epochs and failed rounds, and under an attacker's requests | `consensus/test_traffic_cap.py` | [Is partial](sending-within-the-cap.md). Three failed rounds behind NAT exceed it on three of eight seeds |
 | The cap at a full node whose new parents have no path | `network/test_flow_control.py` | [Is partial](bugs/credit-of-new-parents.md) |
@@ -41,8 +37,8 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 
 No test is large enough for these faults of [real runs](real-speedup.md#the-releases-runs): overruns after a partition or the crash of a tenth, and joins that take 7 to 20 minutes or more.
-These have no test either: overruns [in the window of a restart](recovery-from-empty-blocks.md), newcomers' downloads beyond the daily limit, a small mesh's wait for the old ledger, and the dip of late credit after an upgrade.
-Nor have these: [joins that expire](deferred-operations.md) among 4,000 nodes, an attendance that [misses the block after a failed view](deferred-operations.md), [three failed views in a large mesh](sketch-release.md),
+These have no test either: the late proofs that observers and `/runs/OLD/v1/credits` omit after an upgrade, [a finished run's restarted node without peers](bugs/restored-node-lacked-late-proofs.md),
+[keys that an earlier release has retired](bugs/upgrade-forgot-retired-key.md), [the memory for long Parquet pages](bugs/parquet-page-memory.md), a small mesh's wait for the old ledger, default blocks after a partition of a fifth of 240 nodes,
 and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested seeds pass by their draws.
 [The checks of protocol 4](checks-of-protocol-4.md) list further leads.
 
@@ -56,21 +52,18 @@ and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested 
 - 500 seeds of `ordinary` on the last commit: 513 and 519 passed on two earlier ones.
 - 24 seeds per campaign family ([4 to 13 ran](release-scenarios.md)), 4,000 simulated nodes with hostile leaders or a mass crash, and 1,000 real nodes on one machine.
 - The final checks of a whole run of 4,000 nodes, which [need over seven minutes](real-speedup.md#the-releases-runs).
-- The same-direction attack on real processes. Without a network, 2 captured groups of 15 raise the loss by 0.7%, but 1 of 4 by 7.2%.
+- The same-direction attack with a captured group on real processes; [without one, the loss is equal](same-direction-attack.md). Without a network, 2 captured groups of 15 raise it by 0.7%, but 1 of 4 by 7.2%.
+- Credit within 39 epochs, and the registered share, in a long run of 4,000 nodes. `S` of eight trusted nodes since their periods became shorter.
 - Anything on a GPU since [its memory was bounded](gpu-memory.md).
 - The cost in loss of [the smaller payload behind NAT](bugs/payload-behind-nat.md) and of [repeated shared batches](bugs/long-mirror-outage.md).
 - A catch-up with the [archived tasks](bugs/archived-credit.md) of a long run.
-- [Proofs after a migration](bugs/migration-open-credit.md) of more than 16 members. With 4,000 they need about 250 epochs (calculated), where credit otherwise takes 39.
+- [Joint proofs after a migration](bugs/migration-open-credit.md), except among six simulated nodes. With 4,000 they need about 40 epochs (calculated).
 - A Windows junction as `store/`, which only a stub has tested, and a full disk of a copy-on-write file system.
 
 ## Leads
 
 - On starved machines, two runs of 512 nodes ended with over 400 nodes behind, and one [exceeded the cap](against-0.4.0.md), as did one of 0.4.0. A valid run ended with 183 behind, and a trial of 0.4.0 with 246.
-- A template, and so the beacon value, leaves at its parent's lock, not at its commit certificate.
-- With `max_hostile_fraction = 0` and eight or ten real nodes, some credit takes six epochs instead of five, mostly in the first epochs. An independent tester showed that, also before the work on speed.
-- Late in an era of 4,000 real nodes, three to six members of some groups finish in time and never count. That was not traced.
-- Groups of 65 or more members need a fifth epoch for their claims, which explains credit after 40 epochs instead of 39.
-- Public attackers that overstate their rates can become the parents, for certificates, of all nodes behind symmetric NATs. Only silent ones [were modelled](relay-slots.md).
+- Public attackers that overstate their rates can become the parents, for certificates, of all nodes behind symmetric NATs. [Limiting their rates failed](relay-slots.md).
 - Four of 106 [campaign seeds](release-scenarios.md) with long tasks exceed the cap or merge under 90%. Two [short runs of 512 nodes](against-0.3.0.md) exceeded the cap, with epochs of up to 243 s. None was traced or has a test.
 - An independent tester made three records of 12 to 14 real nodes behind NAT, the last at `bb6be74c`: 83,217 requests and 66 faults. They show no fork, lost epoch or falling credit. One window
   had 106% of the cap, credit took up to 12 epochs, and `loom verify` at a newcomer exceeded 150 s.
@@ -105,7 +98,6 @@ and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested 
 - A catch-up once stood still for eleven epochs in `test_node_without_deltas_for_twelve_epochs...`. That was not traced.
 - The records of an upgrade travel in plain UDP, which neither the simulator nor its checker of the cap covers.
 - Earlier pauses of a run of 0.2.0 count as trained epochs in its successor.
-- A failed skip excludes its source, even an honest one.
 - Stalling auditors delay the end of a run. One run with `audit_fraction = 1` had not finished after 150 s on saturated cores.
 - Expired accounts, archived tasks and relays' reply paths grow with each key. So does [open credit](late-receipts.md#what-remains), by about 0.45 MB in 830 blocks of 4,000 nodes (calculated).
 - A directory that is behind answers as of its last stored epoch, which it names. It [asks no peer](bugs/idle-directory-warned-late.md).
@@ -113,7 +105,6 @@ and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested 
 
 ## Tests that a second reader found weaker
 
-- `test_block_after_failed_views_counts_heartbeats` makes the later leader wait for an attendance, so it no longer checks that one arrives in time. Without that wait, it fails on 1 of 24 seeds, which include its own.
 - `chain/test_departure_trust.py` allows exactly a third of hostile nodes after departures, who can halt but not fork. The
   strict bound stays an expected failure.
 - The test of an absent node's credit checks its tasks up to its removal, and waits for its catch-up instead of a fixed epoch.

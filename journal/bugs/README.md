@@ -85,6 +85,12 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A full aggregator accepted all votes although others had room](full-aggregator-accepted-votes.md)
 - [A restarted node aggregated the default block although others had room](restarted-aggregator-accepted-votes.md)
 - [A nearly full voter refused the part that its vote needed](full-voter-refused-its-last-part.md)
+- [Failed views took a large mesh far over the cap](failed-views-among-many-nodes.md)
+- [Full holders served no part to the last voters of a bare quorum](full-holders-starved-a-bare-quorum.md)
+- [Full relays refused a late delta](full-relays-refused-a-late-delta.md)
+- [Newcomers' downloads exceeded `mesh.daily_traffic_bytes`](newcomers-exceed-daily-limit.md)
+- [A full node renewed its window while others ended the rounds](renewal-while-others-ended-rounds.md)
+- [The first window after a restart of all nodes exceeded the cap](window-after-a-restart.md)
 
 ## Transport, paths and addresses
 
@@ -110,6 +116,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Dual-stack meshes used only the founders' address family](unknown-second-family.md)
 - [A restart during an IPv4 outage halted a mixed mesh](restart-during-family-outage.md)
 - [A new default source paused the mesh for 30 s](suppressed-advertised-address.md)
+- [A stolen secret revealed private addresses](private-address-in-lookup.md)
 
 ## Exchange and tasks
 
@@ -135,6 +142,10 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Departures from a trusted mesh started 16 eras in a row](departures-restart-eras.md)
 - [A scheduled parent refused its child at the end of an era](lease-refused-at-era-end.md)
 - [A newcomer runs no task for up to 63 epochs](newcomer-waits-for-offset-window.md)
+- [With a fifth of the nodes absent, one merge per block lacked its threshold](reserves-joined-too-late.md)
+- [Slow leaders raised the pace of the whole mesh](slow-leaders-raised-the-pace.md)
+- [One window carried two first rounds before its own delta](two-first-rounds.md)
+- [A first merge that recovered split the votes of the second](unlikely-partial-average.md)
 
 ## Recency: bases, tips and forks
 
@@ -154,6 +165,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A restarted quorum outran a node that was cut off](restart-forgets-pace.md)
 - [A third of a paced mesh never cast a prepare vote](late-for-good-in-a-paced-mesh.md)
 - [Members that signed no certificate refused `latest`](non-signers-refuse-latest.md)
+- [Each slow epoch left fewer nodes training](slow-epoch-stopped-training.md)
 
 ## Catch-up
 
@@ -180,6 +192,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Offers and refusals kept a holder's uplink full](offer-loop.md)
 - [A slow mirror blocked a newcomer's snapshot from its peers](slow-mirror-blocks-peers.md)
 - [A download could exclude its only running source for good](source-excluded-for-good.md)
+- [One damaged entry ended a node that was catching up](damaged-entry-ends-catch-up.md)
+- [Returning nodes stayed behind, and the mesh fell to a bare quorum](followers-lose-their-servers.md)
 
 ## History, repair and handover
 
@@ -230,6 +244,11 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [`loom invite` issued lines that could not work](unusable-invitations.md)
 - [The last public leaver halted the run while it waited for a crashed member](last-public-leaver-halts-run.md)
 - [Leavers behind symmetric NATs do not exit after the last public node](leavers-without-public-node.md)
+- [An attendance missed the block after a failed view](attendance-behind-receipts.md)
+- [A burst of joins costs some nodes four bodies](burst-of-joins.md)
+- [A failed outline kept joins, receipts and proofs out of two blocks](failed-outline-delays-operations.md)
+- [Joins expired on their way to a block](joins-expire.md)
+- [Operations filled the windows after a partition](operations-after-a-partition.md)
 
 ## Credit
 
@@ -254,6 +273,14 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [Credit and evidence expired in full bodies, and joins waited behind receipts](credit-expires-in-full-bodies.md)
 - [A node that loses its store loses its unproved credit](lost-store-loses-credit.md)
 - [A stopped node could not prove a task that its block omitted](omitted-task-lacks-proof.md)
+- [Credit fell after an upgrade](credit-fell-after-upgrade.md)
+- [Credit took over 39 epochs among 4,000 nodes](credit-over-39-epochs.md)
+- [`loom credits` called totals final that could still rise](credits-warning-omits-former-members.md)
+- [A damaged record of late proofs lowered the final credit](damaged-late-proofs-read-as-none.md)
+- [A restart discarded the reasons for missing credit](restart-discarded-credit-reasons.md)
+- [A restored node reported final credit before it had the late proofs](restored-node-lacked-late-proofs.md)
+- [Credit took over five epochs in a small trusted mesh](trusted-credit-delay.md)
+- [A leader omitted an overdue receipt that it held](overdue-receipt-beyond-quota.md)
 
 ## Audits
 
@@ -272,6 +299,9 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [An upgrade skipped the audits of its last blocks](upgrade-skips-audits.md)
 - [Leaders that withheld their blocks lowered the rate of audits](withheld-blocks-lower-audit-rate.md)
 - [A restored merger that later crashed raised a false alarm](late-fault-report-raises-alarm.md)
+- [A newcomer that audited requested the wrong bases, one at a time](auditor-requests-bases-singly.md)
+- [Replacing a locked parent drew the audits' sample again](parent-redraws-audit-sample.md)
+- [Forgers that withheld their inputs and left caused only a notice](withheld-inputs-of-leavers.md)
 
 ## Steering and upgrades
 
@@ -305,6 +335,10 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [An upgrade silently dropped a scheduled adoption](upgrade-dropped-adoption.md)
 - [An upgrade dropped a raised audit alarm](upgrade-dropped-audit-alarm.md)
 - [A full disk ended a node at the upgrade](upgrade-exited-on-full-disk.md)
+- [A migration performed an adoption that its run never reached](adoption-after-the-end.md)
+- [A rotation made revoked invitations valid again](retired-admission-key.md)
+- [An upgrade from 0.4.0 forgot the retired admission key](upgrade-forgot-retired-key.md)
+- [An upgraded directory ignored `--run-id`](upgraded-node-ignores-run-id.md)
 
 ## Migration
 
@@ -343,6 +377,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The founders could not follow a successor that was created again](recreated-successor-locked-out-founders.md)
 - [A piped config of a migration kept the old data](migration-read-config-twice.md)
 - [A banned node stayed in `syncing` in a successor](banned-key-in-successor.md)
+- [A follower accepted a successor that contradicted its own store](follower-accepts-altered-inheritance.md)
 
 ## Verification, export and clients
 
@@ -400,6 +435,10 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [A trusted certificate without a subjectAltName was refused](common-name-certificate.md)
 - [Old weights got status 503 when a delta was pruned during the request](delta-pruned-during-request.md)
 - [A failed `loom publish` deleted the mirror](failed-publish-deletes-mirror.md)
+- [The client called the proof of a lagging observer invalid](client-accused-lagging-observer.md)
+- [An observer ignored an honest source's losses for an hour](observer-ignored-honest-loss.md)
+- [An observer gave no remedy for an earlier run](observer-promised-earlier-run.md)
+- [`loom replay URL` could replay another block than it had verified](replay-fetched-verified-block-again.md)
 
 ## Training data and mirrors
 
@@ -439,6 +478,9 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The query of a URL was logged, and not sent](url-query-logged.md)
 - [One mirror's `Retry-After` blocked another](retry-after-blocks-other-mirror.md)
 - [A space or an `@` in a URL exposed its signed query](url-redaction-misses-query.md)
+- [A Parquet file of long documents exceeds the memory of `prepare`](parquet-page-memory.md)
+- [A mirror that shortens ranges broke the download of imported weights](shortened-range-broke-weights.md)
+- [`prepare corpus/*` trained on `validation_matched/`](suffixed-split-directory.md)
 
 ## Status, monitor and dashboard
 
@@ -477,6 +519,8 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The count of merged tokens was too high](token-count-includes-shared-batches.md)
 - [`loom watch` ended without the loss of the final weights](watch-omitted-final-loss.md)
 - [A tip that arrived during an evaluation was never evaluated](last-tip-not-evaluated.md)
+- [The dashboard reported a refusal as silence](dashboard-hid-refusal.md)
+- [`loom watch` exited at an upgrade](watch-ended-at-upgrade.md)
 
 ## Set-up, service and files
 
@@ -516,6 +560,7 @@ A section is the checklist for a rewrite of its mechanism: each entry names a fa
 - [The sign-up page erased unseen lines, duplicated requests and mixed runs](signup-lost-requests-and-lines.md)
 - [A name that did not resolve yet stopped a member](unresolved-name-stopped-member.md)
 - [`loom plan genesis.json` assumed another speed than its run file](genesis-plan-speed.md)
+- [`loom doctor` refused the options that `loom node` accepts](doctor-refused-deleted-invitation.md)
 
 ## Test bed
 
