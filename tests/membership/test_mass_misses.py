@@ -1,5 +1,8 @@
 """An attendance that misses many running nodes must not cause a burst of operations."""
 
+import dataclasses
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -137,3 +140,16 @@ def test_leader_names_a_third_of_a_body_after_a_slow_epoch(large_mesh, monkeypat
     assert len(msgspec.msgpack.encode(core.membership.select_body(epoch))) > 2 * max_bytes
     record_slow_epoch(core)
     assert 0.5 * max_bytes < len(msgspec.msgpack.encode(core.membership.select_body(epoch))) <= max_bytes
+
+
+def test_operations_wait_for_some_blocks_after_the_estimate_has_followed_slow_epochs(large_mesh, monkeypatch):
+    core = get_core(large_mesh, 0)
+    operations, clock, congested = core.membership._gossip, Mock(return_value=large_mesh.scheduler.now), []
+    monkeypatch.setattr(operations._outbox, "time", clock)
+    monkeypatch.setattr(type(core.local.plan), "is_reserve_short", lambda *_: True)
+    for seconds in [15] * 10 + [35] * 10:
+        clock.return_value += seconds
+        timing = dataclasses.replace(core.local.timing, min_epoch_seconds=seconds, is_measured=True)
+        operations.handle_finalization(dataclasses.replace(core.local, timing=timing), False)
+        congested.append(operations.is_congested())
+    assert congested[9:] == [False] + [True] * 7 + [False] * 3

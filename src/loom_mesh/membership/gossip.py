@@ -10,7 +10,7 @@ so sending first blocks nobody.
 
 import functools
 import random
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -36,7 +36,7 @@ from loom_mesh.chain.records import (
 from loom_mesh.chain.registry import MAX_PENDING_EPOCHS
 from loom_mesh.chain.state import ChainState, CreditPeriod
 from loom_mesh.crypto.signatures import FailureCounter
-from loom_mesh.membership.epoch_lengths import is_slow_epoch
+from loom_mesh.membership.epoch_lengths import EARLIER_ESTIMATE_COUNT, is_slow_epoch
 from loom_mesh.membership.pool import (
     ARRAY_HEADER_BYTES,
     SHORT_OPERATION_BYTES,
@@ -151,6 +151,7 @@ class OperationGossip:
         self._request_deadlines: dict[bytes, float] = {}
         self._routine_bytes = self._request_count = self._surplus_request_count = 0
         self._finalization_time, self._previous_epoch_seconds = outbox.time(), 0.0
+        self._earlier_estimates: deque[float] = deque(maxlen=EARLIER_ESTIMATE_COUNT)  # Of the usual epoch.
         self.has_failed_view = False  # In the open epoch. Full relays may then have dropped its operations.
         self.has_failed_block = False  # Likewise. Nodes may have lacked its operations, and cannot afford a repair.
         self.routine_rate = RoutineRate(local.plan.body_bytes)
@@ -159,6 +160,8 @@ class OperationGossip:
         """A default block takes no operations. Those that wait for a leader then neither age nor free any quota."""
         self._local, now = local, self._outbox.time()
         self._previous_epoch_seconds = now - self._finalization_time
+        if local.timing.is_measured:
+            self._earlier_estimates.append(local.timing.min_epoch_seconds)
         self._finalization_time, self.has_failed_view, self.has_failed_block = now, False, False
         self.routine_rate.record_epoch(self._routine_bytes, self._quotas.count_bytes(), len(local.state.registry))
         self._quotas = Quotas(local.plan.body_bytes)
@@ -184,7 +187,7 @@ class OperationGossip:
     def is_congested(self) -> bool:
         """Return whether the previous epoch was slow, or the open one is. Parts and votes then need every byte."""
         seconds = max(self._previous_epoch_seconds, self._outbox.time() - self._finalization_time)
-        return is_slow_epoch(self._local, seconds)
+        return is_slow_epoch(self._local, seconds, self._earlier_estimates)
 
     def must_defer(self, operation: Operation) -> bool:
         return self.is_congested() and _can_wait(self._local.state, operation)
