@@ -40,3 +40,22 @@ Two more overruns were logged for block 18, by nodes that the partition cut off 
 
 **The mergers missed the delta.** All slices of block 26 were attested, but 1,500 nodes never had them all, and 490 had none. Of the latter, 91% had merged for that block or the next, against 30% of those with the whole delta.
 Once the pipeline is behind, one window carries the first merges of two epochs. A merger then revokes the one credit that all parts share, and its parents skip the delta. Mergers are two fifths of the registry, so no quorum votes.
+
+## The third run: no collapse, but slow epochs
+
+Real, the same seed, at `d306c326`, on machines without AVX-512. [A late delta outranks the cap](bugs/full-relays-refused-a-late-delta.md), and [the next sketches wait for it](bugs/two-first-rounds.md).
+
+| Block | 19 | 20 | 21 | 22 | 23 | 24 | 25 | 26 | 27 | 28 | 29 | 30 | 31 | 32 | 33 | 34 | 35 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 11 | 13 | 20 | 18 | 23 | 22 | 18 | 18 | 20 | 23 | 20 | 18 | 18 | 18 | 17 | 17 | 17 |
+| Updates merged, of 64 | 64 | 64 | 62 | 61 | 61 | 61 | 61 | 63 | 64 | 64 | 64 | 64 | 64 | 64 | 64 | 64 | 64 |
+| Overruns | 0 | 0 | 0 | 6 | 118 | 40 | 47 | 53 | 174 | 22 | 12 | 4 | 1 | 1 | 0 | 0 | 0 |
+
+No view failed. Ten more overruns were logged for block 18. We stopped after block 35, when epochs still took 2.3 times the usual.
+
+**Full bodies kept the pipeline behind.** Epochs of that length have a full body of churn each, on top of the deferred operations, which flowed again from block 26 on. A mean merger then had 17 kB of operations instead of 5.5,
+so it deferred its inputs until the parent block. That was ending slowly: of 28 first merges, 25 were attested after the parent of block 31, and 10 after that of block 35.
+
+## The fourth run
+
+**The question.** Does the pipeline regain its lead if operations wait eight blocks longer, and do 4,000 nodes then recover from a restart of all, which no run of this protocol has reached?
