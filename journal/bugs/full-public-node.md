@@ -21,5 +21,18 @@ outside the registry forwarded envelopes. The only public node now offers that t
 Five simulated nodes then finalize every block, on three seeds. About every third one takes 20 to 40 s instead of 3, and most of those are empty: the quorum needs all four members, and the public node still has its roles.
 Test: `test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_public_node_is_full`.
 
+**Its regression.** An independent tester showed on four real nodes that a mesh whose other members are all behind symmetric NATs now spent its remaining epochs on empty blocks (32 of 34), where it had paused.
+The relay carried the votes for blocks, but only a punchable member is a second collector. A member now accepts an offer only while its peer table lists a punchable member.
+The receiver decides: the full node's table misses later evictions, so it cannot tell that the last such member has gone.
+
+In 200 usual epochs, four simulated nodes finalized 17 to 25 empty blocks before, and none now. The cost is the pause, which ends when the disk has space.
+Tests: `test_mesh_without_a_punchable_member_spends_no_epochs_while_the_disk_of_its_public_node_is_full` and `test_relayed_mesh_pauses_after_the_eviction_of_its_last_punchable_member`.
+
+**Still open**, with expected failures in the same file:
+
+- A punchable member below 0.6 of the planned rate is no collector. If all are that slow, the blocks are empty (simulated: 23 of 24).
+- With two public nodes, of which one is full and the other full or crashed, neither offers to relay, and a quorum that needs a member behind a symmetric NAT halts (an independent tester, on seven real nodes).
+  Offers alone would not do, since both collectors have failed. Where the quorum needs no relay, 22 of 24 simulated blocks are empty with two full disks, and 20 of 24 with a crash.
+
 A node whose disk had been full also waited for the next round, because a failed write of the default block was never repeated. It now tries once per epoch:
 `test_node_whose_disk_was_full_votes_for_the_default_block_without_a_further_round`.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from loom_mesh.chain.reachability import PUNCHABLE
 from loom_mesh.chain.records import Kind
 from loom_mesh.consensus.hotstuff import Consensus
 from loom_mesh.testbed.simulator.config import Fault, SimulationConfig
@@ -123,6 +124,66 @@ def test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_public_n
     public.disk.is_full = False
     epoch = simulation.monitor.latest_state.epoch
     assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))
+
+
+def count_empty_blocks(simulation, first_epoch):
+    epochs = range(first_epoch, simulation.monitor.latest_state.epoch + 1)
+    return sum(not simulation.monitor.chain[epoch].entry.manifest for epoch in epochs)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mesh_without_a_punchable_member_spends_no_epochs_while_the_disk_of_its_public_node_is_full(seed):
+    simulation, (public, *_), epoch_seconds = start_mesh(symmetric_nat_fraction=1, seed=seed)
+    first_epoch = simulation.monitor.latest_state.epoch + 1
+    public.disk.is_full = True
+    simulation.advance_time(200 * epoch_seconds)
+    assert count_empty_blocks(simulation, first_epoch) == 0
+    public.disk.is_full = False
+    epoch = simulation.monitor.latest_state.epoch + 10
+    assert simulation.run_until(lambda: not simulation.list_lagging_hosts(epoch))
+    assert simulation.monitor.chain[epoch].entry.manifest
+
+
+def test_relayed_mesh_pauses_after_the_eviction_of_its_last_punchable_member():
+    simulation, (public, *others), epoch_seconds = start_mesh(node_count=7, symmetric_nat_fraction=5 / 6)
+    accounts = simulation.monitor.latest_state.accounts
+    (punchable,) = (
+        host for host in others if accounts[host.process.core.local.node_id].profile.reachability == PUNCHABLE
+    )
+    node_id = punchable.process.core.local.node_id
+    public.disk.is_full = True
+    simulation.stop_process(punchable)
+    assert simulation.run_until(lambda: node_id not in simulation.monitor.latest_state.registry)
+    first_epoch = simulation.monitor.latest_state.epoch + 1
+    simulation.advance_time(200 * epoch_seconds)
+    assert count_empty_blocks(simulation, first_epoch) <= 2  # Until the next offer.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow member is no substitute collector")
+def test_mesh_whose_punchable_member_is_slow_spends_few_epochs_while_the_disk_of_its_public_node_is_full():
+    simulation, (public, *_), epoch_seconds = start_mesh(
+        symmetric_nat_fraction=2 / 3, uplink_sigma=0.8, min_uplink_fraction=0.3
+    )
+    first_epoch = simulation.monitor.latest_state.epoch + 1
+    public.disk.is_full = True
+    simulation.run_until(lambda: simulation.monitor.latest_state.epoch >= first_epoch + 19, 400 * epoch_seconds)
+    assert count_empty_blocks(simulation, first_epoch) <= 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sole public node offers to relay")
+@pytest.mark.parametrize("is_other_crashed", [False, True])
+def test_member_behind_a_symmetric_nat_votes_while_neither_of_two_public_nodes_stores_blocks(is_other_crashed):
+    simulation = Simulation(create_small_config(node_count=7, outbound_only_fraction=5 / 7, symmetric_nat_fraction=0.2))
+    simulation.run_until(lambda: not simulation.list_lagging_hosts(10))
+    full, other = (host for host in simulation.hosts if not host.link.is_outbound_only)
+    epoch_seconds = full.process.core.local.timing.epoch_seconds
+    full.disk.is_full = True
+    if is_other_crashed:
+        simulation.stop_process(other)
+    else:
+        other.disk.is_full = True
+    for _ in range(5):
+        assert wait_for_block(simulation, 12 * MAX_DELAY_EPOCHS * epoch_seconds)
 
 
 def test_voter_that_lags_by_several_epochs_is_served_once_the_quorum_needs_it():

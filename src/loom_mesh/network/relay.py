@@ -76,6 +76,17 @@ class MessageRelay:
                 if session.transport_key in table.entries:
                     self._submit_envelope(session, _OFFER, Priority.CONTROL)
 
+    def _handle_offer(self, sender_key: bytes) -> None:
+        """Only a punchable member replaces the sender as a collector. Without one, all further blocks would be empty.
+
+        The receiver decides, since the sender's peer table lacks the removals since its last stored block.
+        """
+        table = self._book.get_peer_table()
+        if table.public_node_keys == [sender_key]:
+            classes = {entry.reachability for entry in table.entries.values()}
+            has_punchable_member = any(can_connect(item, item) and not is_public(item) for item in classes)
+            self._offer_time = self._paths.clock.time() if has_punchable_member else -math.inf
+
     def _has_offer(self) -> bool:
         return self._paths.clock.time() < self._offer_time + _OFFER_LIFETIME_SECONDS
 
@@ -123,7 +134,7 @@ class MessageRelay:
         own_key, now = self._book.key.transport_key, self._paths.clock.time()
         self._envelope_time = now if self._book.lacks_public_nodes else self._envelope_time
         if envelope == _OFFER:
-            self._offer_time = now if table.public_node_keys == [sender.transport_key] else self._offer_time
+            self._handle_offer(sender.transport_key)
         elif prefix == own_key[:KEY_PREFIX_BYTES]:
             if self._may_relay(sender.transport_key):
                 self._current_relay = sender
