@@ -50,7 +50,7 @@ The cells are overruns, and the worst window in kB (S). The rows are cumulative 
 
 With two silent leaders and a third that equivocates, the build before the last had at most 76 kB among 1,000 nodes.
 On 24 new seeds of 144 nodes with the benchmark's payload, the build of the third row from the end had 62 to 74 kB on 23, and 83 kB on one. The last change took that seed to 80 kB; the others were not repeated (S).
-[The open block's delta](bugs/full-relays-refused-a-late-delta.md) was exempted from credit after all of these runs.
+[The open block's delta](bugs/full-relays-refused-a-late-delta.md) was exempted from credit after all of these runs. The final code kept the cap on 24 further seeds of those 144 nodes, with 61 to 73 kB (S).
 
 **Cost.** Four healthy epochs of those 1,000 nodes took 60 s before and 62 s after, and eight of the 240 took 130 and 131 s (S, sums of whole seconds). Healthy epochs of 4,000 nodes were as long as before (R).
 A block of a later view carries fewer operations. A partition of 40% of 240 nodes for 40 s took as long as before, but had one overrun of 0.4% instead of none (S).
