@@ -25,7 +25,7 @@ Test: `test_member_behind_a_symmetric_nat_votes_while_the_disk_of_the_only_publi
 The relay carried the votes for blocks, but only a punchable member is a second collector. A member now accepts an offer only while its peer table lists a punchable member.
 The receiver decides. A first attempt checked at the sender, and failed on real nodes (35 of 36 blocks empty): the genesis presumes that founders are punchable, and the full node could not store the blocks that corrected this. It misses evictions too.
 
-In 200 usual epochs, four simulated nodes finalized 17 to 25 empty blocks before, and none now. Four real runs paused after at most five empty blocks. The cost is the pause, which ends when the disk has space.
+In 200 usual epochs, four simulated nodes finalized 17 to 25 empty blocks before, and none now. Four real runs paused after at most six empty blocks. The cost is the pause, which ends when the disk has space.
 Tests: `test_mesh_without_a_punchable_member_spends_no_epochs_while_the_disk_of_its_public_node_is_full` and `test_relayed_mesh_pauses_after_the_eviction_of_its_last_punchable_member`.
 
 **Still open**, with expected failures in the same file:
