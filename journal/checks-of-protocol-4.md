@@ -16,6 +16,7 @@ Each tester was a model that had written none of the code, and worked for 30 to 
 | Clients and connectors | `3f5b81dc` | Five faults of `credits`, `prepare`, the client and the dashboard | 921 calls during 11 faults, and 75 forged inputs |
 | The operator's tools | `3f5b81dc` | Five faults of migrations, rotations and `credits` | The upgrade of 42 nodes from 0.4.0, with all nine checks and both runs verified; three smaller ones under 46 faults |
 | Deposits, audits and migrations | `6e35cb0c`, `532cfaf1` | Late credit in no range, and a key that 0.4.0 had retired | An upgrade with 24 faults; 13,440 duplicated datagrams. Credit that seemed to be missing was that of replayed tasks without an assignment (rerun once) |
+| The reserve, recovery and relays, with records of 136 and 210 nodes | `3c4aac98` | A regression: empty blocks instead of a pause behind a full public node. A halt with two such nodes | 194 blocks: no fork, stale base, honest ban or lost credit, and 1,015 updates replayed. On starved cores, 35 overruns, and six `latest` answers of cut-off or full nodes that were three epochs old |
 
 The [bugs](bugs/README.md) have an entry for each fix. The latest fixes of each part have had no further tester.
 Nearly all scripts of the finds ran once after their fix, not ten times, and about half of their controls ran.

@@ -59,3 +59,29 @@ so it deferred its inputs until the parent block. That was ending slowly: of 28 
 ## The fourth run
 
 **The question.** Does the pipeline regain its lead if operations wait eight blocks longer, and do 4,000 nodes then recover from a restart of all, which no run of this protocol has reached?
+
+Real, seed 81002, at `a0f6b1e1` plus the change of `a8c9f46c`. The host took a core or more from several machines. To reach the restart within the budget, the faults came in another order, and the mass departure was left out.
+A usual epoch took 6 to 7 s. We stopped after block 65. **Bold** blocks are empty; all others merged at least 62 of 64 updates.
+
+| Fault | Seconds of its blocks, and of the next | Overruns | Worst window |
+|---|---|---|---|
+| A fifth cut off for 60 s, blocks 17 to 21 | 14, 12, 15, 16, 14; 18, 16, 12, 15, 8, 14, 12, 15, 15, 16, 18, 18, 19, 17 | 194 | 131% |
+| All nodes killed for 10 s, as block 36 ended | 36; **30, 10, 11**, 19, 16, 15, 9, 12, 11, 10, 9, 12, then 10 to 11 up to block 56 | 116 | 228% |
+| Two fifths cut off for 60 s, in block 57 | **98**, the default block; 16, 12, 13, 12, 11, 15, 11, 12 | 751 | 175% |
+
+P1 to P4 and progress held, 3,390 updates replayed, and the final checks took 150 s. An independent client made 162,148 requests to 145 nodes, and found no violation. At least 3,948 nodes stayed registered.
+
+**The mesh merges again after each fault, but never regained its usual epoch.** The first fault cost no empty block, the restart three, and the last fault one. The aim of 1.5 usual epochs within ten blocks held only at the margin after the restart.
+
+- **Operations are the cause.** The pipeline regained its lead while they waited, and lost it when they flowed again from block 28 on. So the longer wait only postpones that backlog. Full bodies are not the whole cost:
+  a mean node sent and received 19 kB of operations in block 32, and 4 kB in block 16. Half of it repaired bodies, since relays had forwarded other operations than the leader named. Bodies held up to 29 single presences.
+  Blocks 40 and 48 had 12 and 14 kB, and blocks 41 to 56 one overrun in all. Bodies were still full in block 50.
+- **The restart's overruns are rollback reports.** Their mean overrun had 35 kB of them. The kill fell between two nodes' finalizations, so each report probably carried the commit certificate of 600 bytes, to every peer that asked.
+- **Two failed views** in block 63 gave one overrun of 115%, at a merger that relays. Bodies were probably still full. Single failed views in blocks 48 and 54 gave none.
+- The partition without a quorum lasted under three periods of the cap's renewal, and the block 98 s. Its overruns were not traced.
+
+## What is left to try
+
+- A backlog of operations that all relays drain in one order, so that they hold the leader's choice, and a quota that counts headers.
+- One commit certificate for each restarted node, instead of one per report.
+- The mass departure, and all four faults in their first order.

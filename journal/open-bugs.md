@@ -22,9 +22,10 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 | Founders that crash just before an upgrade | `cli/test_upgraded_genesis.py` | [Is impossible](bugs/upgrade-without-founder-quorum.md) |
 | Long epochs at a bare quorum | `consensus/test_bare_quorum.py` | [Is partial](bounded-waits.md): 2 of 40 seeds remain |
 | Leavers behind symmetric NATs stay once the last public node has exited (a regression) | `membership/test_departure_liveness.py` | [Cannot tell that from its restart](bugs/leavers-without-public-node.md) |
+| Two public nodes that are full or down silence members behind symmetric NATs | `consensus/test_recovery.py` | [Is open](bugs/full-public-node.md) |
 | A late lock costs a third view | `consensus/test_refused_messages.py` | [Is open](failed-views.md) |
 | A newcomer from a snapshot runs no task for up to 63 epochs | `node/test_private_state.py` | [Is open](bugs/newcomer-waits-for-offset-window.md) |
-| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 45 seeds remained under protocol 3 |
+| Tasks of a few seconds lengthen the epochs | `testbed/simulator/test_timeline.py` | [Is partial](bugs/short-tasks-stay-small.md): 3 of 24 seeds remain |
 | Evictions on slow uplinks | `membership/test_slow_uplinks.py` | Needs more than such an uplink carries |
 | Credit of very short tasks in a trusted mesh takes six epochs | `membership/test_simulated_credit.py` | [Is partial](bugs/trusted-credit-delay.md) |
 | A burst of joins costs some nodes four bodies | `membership/test_simulated_membership.py` | [Is partial](bugs/burst-of-joins.md) |
@@ -36,7 +37,7 @@ The [README](../README.md#known-issues) describes them. Each test here is a stri
 
 Several tests of the cap pass or fail by under 4 kB, so any change of the protocol [can flip them](voter-and-pacemaker.md#seeds-do-not-survive-a-new-genesis-format).
 
-No test is large enough for these faults of [real runs](real-speedup.md#the-releases-runs): overruns after a partition or the crash of a tenth, and joins that take 7 to 20 minutes or more.
+No test is large enough for these faults of [real runs](faults-among-4000.md): overruns and lasting slow epochs after a partition or a restart, and an overrun after two failed views.
 These have no test either: the late proofs that observers and `/runs/OLD/v1/credits` omit after an upgrade, [a finished run's restarted node without peers](bugs/restored-node-lacked-late-proofs.md),
 [keys that an earlier release has retired](bugs/upgrade-forgot-retired-key.md), [the memory for long Parquet pages](bugs/parquet-page-memory.md), a small mesh's wait for the old ledger, default blocks after a partition of a fifth of 240 nodes,
 and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested seeds pass by their draws.
@@ -105,6 +106,9 @@ and [slow nodes that lengthen the epochs](bugs/slow-node-test.md), whose tested 
 
 ## Tests that a second reader found weaker
 
+- No test asserts any more that a full node of a large mesh refuses votes, since it no longer does. A restarted full node's first waiver no longer covers retries.
+- The test of proofs after a migration of 4,000 members is arithmetic, which assumes that a tenth prove separately.
+- The campaign's `long_tasks` and `mixed` cases, and `staggered-19`, pass by their draws. In the first, 32 voters remain for a quorum of 31, and one epoch takes 650 s.
 - `chain/test_departure_trust.py` allows exactly a third of hostile nodes after departures, who can halt but not fork. The
   strict bound stays an expected failure.
 - The test of an absent node's credit checks its tasks up to its removal, and waits for its catch-up instead of a fixed epoch.

@@ -28,9 +28,10 @@ The receiver decides. A first attempt checked at the sender, and failed on real 
 In 200 usual epochs, four simulated nodes finalized 17 to 25 empty blocks before, and none now. Four real runs paused after at most six empty blocks. The cost is the pause, which ends when the disk has space.
 Tests: `test_mesh_without_a_punchable_member_spends_no_epochs_while_the_disk_of_its_public_node_is_full` and `test_relayed_mesh_pauses_after_the_eviction_of_its_last_punchable_member`.
 
+A punchable member below 0.6 of the planned rate was no collector either. It now is if none is faster, and 5 to 14 of 24 simulated blocks are empty instead of 22 or 23.
+
 **Still open**, with expected failures in the same file:
 
-- A punchable member below 0.6 of the planned rate is no collector. If all are that slow, the blocks are empty (simulated: 23 of 24).
 - With two public nodes, of which one is full and the other full or crashed, neither offers to relay, and a quorum that needs a member behind a symmetric NAT halts (an independent tester, on seven real nodes).
   Offers alone would not do, since both collectors have failed. Where the quorum needs no relay, 22 of 24 simulated blocks are empty with two full disks, and 20 of 24 with a crash.
 

@@ -19,6 +19,7 @@ The mesh did not recover. Operations were one of several causes.
 - Suspects are always drawn, about 16 per epoch, if they outnumber the hostile share plus 3% of the registry. Nodes that were evicted together return at about 32 per epoch.
 - A node is *congested* while the previous or the open epoch is over twice the usual one. Then 3% of suspects suffice for the draw, and a leader names a third of a body and an attendance.
   Joins, returns, receipts, proofs, profiles and evidence of false results wait at their authors and at the first relay. They [stay valid](joins-expire.md), and the estimate of the usual epoch follows a lasting change within seven.
+  Where the cap is tight, the eight estimates before it count too, since [the merges need longer](../faults-among-4000.md#the-third-run-no-collapse-but-slow-epochs).
 - A node requests at most about one body per epoch, and a third while it is congested.
 
 **Measured.** In a second real run, with other fixes too, a mean window of block 24 received 4.5 kB of operations instead of 7.3, and the bodies of blocks 22 to 25 had 1.7 kB. Receipts waited through all four.

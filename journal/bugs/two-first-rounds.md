@@ -18,7 +18,7 @@
 | Up to 2.5 | As before, but not before a part of the previous delta has arrived | None joins |
 | More | Once that delta is complete | None joins |
 
-The wait applies to heavy exchanges of two rounds. If nothing is deferred, each row gives a shorter delay than its lower limit, so the overlap returns (calculated from that run's phases).
+The wait applies to exchanges of two rounds whose reserve is short. Its first version needed a heavy exchange too, and so left out the benchmark that it was made for. If nothing is deferred, each row gives a shorter delay than its lower limit, so the overlap returns (calculated from that run's phases).
 
 Queries that the node's own budget refused also backed off, so a node could ask long after its account had reopened. From 128 nodes on, they no longer do
 (`test_fetch_resumes_soon_after_the_budget_reopens` in `tests/overlay/test_resolver.py`).

@@ -159,7 +159,6 @@ def test_relayed_mesh_pauses_after_the_eviction_of_its_last_punchable_member():
     assert count_empty_blocks(simulation, first_epoch) <= 2  # Until the next offer.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow member is no substitute collector")
 def test_mesh_whose_punchable_member_is_slow_spends_few_epochs_while_the_disk_of_its_public_node_is_full():
     simulation, (public, *_), epoch_seconds = start_mesh(
         symmetric_nat_fraction=2 / 3, uplink_sigma=0.8, min_uplink_fraction=0.3

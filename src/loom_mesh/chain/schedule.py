@@ -118,7 +118,8 @@ class TrafficSchedule:
         first = role * len(hubs) // self._topology.role_count
         collectors = [hubs[(first + offset) % len(hubs)] for offset in range(min(COLLECTOR_COUNT, len(hubs)))]
         if len(hubs) == 1:  # It is never evicted, and can still introduce the others while it cannot follow the chain.
-            collectors += [node for node in self._nodes if node not in hubs and self._can_relay(node)][:1]
+            others = [node for node in self._nodes if node not in hubs and self._can_punch(node)]
+            collectors += (list(filter(self._can_relay, others)) or others)[:1]
         return collectors
 
     @property
@@ -352,9 +353,12 @@ class TrafficSchedule:
     def _is_fast(self, node_id: int) -> bool:
         return _is_fast_link(self._links[node_id])
 
-    def _can_relay(self, node_id: int) -> bool:
+    def _can_punch(self, node_id: int) -> bool:
         reachability = get_reachability(self._links[node_id])
-        return get_weight(self._links[node_id]) >= MIN_RELAY_WEIGHT and can_connect(reachability, reachability)
+        return can_connect(reachability, reachability)
+
+    def _can_relay(self, node_id: int) -> bool:
+        return get_weight(self._links[node_id]) >= MIN_RELAY_WEIGHT and self._can_punch(node_id)
 
     def _order_receivers(self, nodes: Sequence[int]) -> list[int]:
         """Bias the random order `nodes` towards fast ones. A strict order would put false declarations first."""
